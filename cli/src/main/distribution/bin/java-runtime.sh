@@ -1,0 +1,33 @@
+# shellcheck shell=bash
+# Functions shared by the launcher of a checkout and the launcher of the distribution archive.
+
+# Prints the home directory of the first JDK 25 found, or exits with installation instructions.
+find_jdk() {
+  local candidate java_on_path
+  java_on_path=$(readlink -f "$(command -v java)" 2>/dev/null || true)
+  for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+    if grep -qs '^JAVA_VERSION="25[."]' "$candidate/release"; then
+      echo "$candidate"
+      return
+    fi
+  done
+  cat >&2 <<'MESSAGE'
+Gridshed needs JDK 25, and none was found in JAVA_HOME, on PATH or in the usual install directories.
+Install one and run this command again:
+  Debian 13, Ubuntu:  sudo apt-get install openjdk-25-jdk-headless
+  macOS:              brew install --cask temurin@25
+  any system:         download it from https://adoptium.net and set JAVA_HOME
+MESSAGE
+  exit 2
+}
+
+# Replaces this process with the CLI. The first parameter is the class path; the rest are the CLI's arguments.
+run_cli() {
+  local classpath=$1
+  shift
+  # shellcheck disable=SC2086 # GRIDSHED_JAVA_OPTIONS holds several options.
+  CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
+    ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
+}

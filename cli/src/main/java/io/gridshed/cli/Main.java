@@ -1,0 +1,5 @@
+package io.gridshed.cli;
+
+public final class Main {
+    private Main() {}
+}

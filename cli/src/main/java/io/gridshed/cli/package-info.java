@@ -1,0 +1,5 @@
+/** The gridshed command. */
+@NullMarked
+package io.gridshed.cli;
+
+import org.jspecify.annotations.NullMarked;

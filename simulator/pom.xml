@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.gridshed</groupId>
+    <artifactId>gridshed</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>gridshed-simulator</artifactId>
+  <description>Fleet, appliance models, faults, scenario runner and history checker</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gridshed</groupId>
+      <artifactId>gridshed-agent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.gridshed</groupId>
+      <artifactId>gridshed-region</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>
