@@ -1,0 +1,81 @@
+package io.gridshed.core.readings;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Objects;
+
+/**
+ * The answer to a {@link ReadingQuery}: a dense table of devices by intervals. {@code intervalOffset} counts from the
+ * query's start. Adding readings in log order deduplicates them. Not thread-safe while it is being filled.
+ */
+public final class ReadingBlock {
+    private final ReadingQuery query;
+    private final int intervalCount;
+    private final int[] energyWattHours;
+    private final char[] curtailedSeconds;
+    private final byte[] flags;
+
+    /** Creates a block in which every reading is missing. */
+    public ReadingBlock(ReadingQuery query, int intervalSeconds) {
+        long intervalMillis = intervalSeconds * 1000L;
+        checkArgument(
+                query.startMillis() % intervalMillis == 0 && query.endMillis() % intervalMillis == 0,
+                "query=%s is not on the grid of intervalSeconds=%s",
+                query,
+                intervalSeconds);
+        this.query = query;
+        intervalCount = Math.toIntExact((query.endMillis() - query.startMillis()) / intervalMillis);
+        int cellCount = Math.multiplyExact(query.endDeviceIndex() - query.firstDeviceIndex(), intervalCount);
+        energyWattHours = new int[cellCount];
+        curtailedSeconds = new char[cellCount];
+        flags = new byte[cellCount];
+    }
+
+    public ReadingQuery getQuery() {
+        return query;
+    }
+
+    public int getIntervalCount() {
+        return intervalCount;
+    }
+
+    /** Returns the {@link ReadingFlags} of a reading, 0 if it is missing. */
+    public int getFlags(int deviceIndex, int intervalOffset) {
+        return flags[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /** Returns the energy, negative for export. It has no meaning unless the reading is present. */
+    public int getEnergyWattHours(int deviceIndex, int intervalOffset) {
+        return energyWattHours[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /** Returns for how long the device reported that it was curtailed in the interval. */
+    public int getCurtailedSeconds(int deviceIndex, int intervalOffset) {
+        return curtailedSeconds[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /** Adds an uploaded or imported reading. The first one counts; a later, different one sets the conflict flag. */
+    public void addReading(int deviceIndex, int intervalOffset, int wattHours, int seconds, boolean isImpossible) {
+        int cell = getCell(deviceIndex, intervalOffset);
+        if (flags[cell] == 0) {
+            energyWattHours[cell] = wattHours;
+            curtailedSeconds[cell] = (char) seconds;
+            flags[cell] = (byte) (ReadingFlags.PRESENT | (isImpossible ? ReadingFlags.IMPOSSIBLE : 0));
+        } else if ((flags[cell] & ReadingFlags.CORRECTED) == 0
+                && (energyWattHours[cell] != wattHours || curtailedSeconds[cell] != seconds)) {
+            flags[cell] |= (byte) ReadingFlags.CONFLICT;
+        }
+    }
+
+    /** Replaces the energy of a reading, present or not. Only a later correction changes it again. */
+    public void addCorrection(int deviceIndex, int intervalOffset, int wattHours) {
+        int cell = getCell(deviceIndex, intervalOffset);
+        energyWattHours[cell] = wattHours;
+        flags[cell] = ReadingFlags.PRESENT | ReadingFlags.CORRECTED;
+    }
+
+    private int getCell(int deviceIndex, int intervalOffset) {
+        return (deviceIndex - query.firstDeviceIndex()) * intervalCount
+                + Objects.checkIndex(intervalOffset, intervalCount);
+    }
+}

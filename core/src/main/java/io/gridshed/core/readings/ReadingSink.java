@@ -1,0 +1,28 @@
+package io.gridshed.core.readings;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Where a gateway stores uploaded readings. Thread-safe, and no method blocks. */
+public interface ReadingSink {
+    /** Current readings have their own queue and are committed ahead of backlog. */
+    enum Priority {
+        CURRENT,
+        BACKLOG
+    }
+
+    /**
+     * Submits {@code batch}, which the caller must not use afterwards. The sink merges small batches into one commit,
+     * so a caller need not wait to fill one. Submitting the same readings again is harmless.
+     *
+     * @return a future that completes once the batch is durable on a majority; only then may a device be acknowledged.
+     *     It fails if the queue of {@code priority} is full or the log is unavailable. It completes on a thread of the
+     *     log, so dependent stages must not block.
+     */
+    CompletableFuture<Void> submit(ReadingBatch batch, Priority priority);
+
+    /**
+     * Returns how many more bytes of backlog this node can take now: what the log drains in a short time at its
+     * measured rate, less what is already queued. Never negative.
+     */
+    long getBacklogCreditBytes();
+}

@@ -1,0 +1,103 @@
+package io.gridshed.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A single-node log without durability, for tests and simulation. It applies each entry on the calling thread before
+ * {@link #append} returns, and starts as the leader.
+ */
+public final class InMemoryLog implements ReplicatedLog {
+    private static final String NODE_ID = "in-memory";
+
+    private final StateMachine stateMachine;
+    private final Leadership leadership = new Leadership();
+    private final List<byte[]> entries = new ArrayList<>();
+    private boolean isAvailable = true;
+
+    public InMemoryLog(StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
+        leadership.update(true);
+    }
+
+    @Override
+    public synchronized CompletableFuture<AppliedEntry> append(byte[] entry) {
+        ReplicatedLog.checkEntrySize(entry);
+        if (!isAvailable) {
+            return failAsUnavailable();
+        }
+        entries.add(entry);
+        long index = entries.size();
+        return CompletableFuture.completedFuture(new AppliedEntry(index, stateMachine.apply(index, entry)));
+    }
+
+    @Override
+    public synchronized CompletableFuture<Long> readBarrier() {
+        return isAvailable ? CompletableFuture.completedFuture((long) entries.size()) : failAsUnavailable();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitReady() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public synchronized LogStatus getStatus() {
+        boolean isLeader = leadership.isLeader();
+        return new LogStatus(NODE_ID, true, isLeader, isLeader ? NODE_ID : null, 1, entries.size(), List.of());
+    }
+
+    @Override
+    public void addLeadershipListener(LeadershipListener listener) {
+        leadership.addListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership() {
+        setLeader(false);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<LogPeer> members) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("An in-memory log has one member"));
+    }
+
+    @Override
+    public void close() {
+        setAvailable(false);
+    }
+
+    /** Sets whether appends and barriers succeed, as if the majority were reachable or not. */
+    public synchronized void setAvailable(boolean isAvailable) {
+        this.isAvailable = isAvailable;
+    }
+
+    /** Gains or loses leadership, and notifies the listeners. */
+    public void setLeader(boolean isLeader) {
+        leadership.update(isLeader);
+    }
+
+    /** Returns a log that has replayed this one's entries into the empty {@code replica}, as after a restart. */
+    public synchronized InMemoryLog replayInto(StateMachine replica) {
+        var log = new InMemoryLog(replica);
+        entries.forEach(entry -> log.append(entry).join());
+        return log;
+    }
+
+    /** Returns a log whose {@code replica} was restored from a snapshot written to the empty {@code directory}. */
+    public synchronized InMemoryLog restoreInto(StateMachine replica, Path directory) throws IOException {
+        stateMachine.captureSnapshot().writeTo(directory);
+        replica.restoreSnapshot(directory);
+        var log = new InMemoryLog(replica);
+        log.entries.addAll(entries);
+        return log;
+    }
+
+    private static <T> CompletableFuture<T> failAsUnavailable() {
+        return CompletableFuture.failedFuture(new LogUnavailableException("The in-memory log is unavailable"));
+    }
+}

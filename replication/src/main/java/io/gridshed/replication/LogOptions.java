@@ -1,0 +1,68 @@
+package io.gridshed.replication;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The settings of one node's replica.
+ *
+ * @param groupName the same on every member and unique in the deployment, such as {@code north-control}
+ * @param peers the configured members, this node included; once the log records a membership, that one counts
+ * @param directory this replica's own directory
+ * @param fatalErrorHandler called when the replica has stopped for good (corrupt or full disk, exception in the state
+ *     machine); a server exits the process
+ */
+public record LogOptions(
+        String groupName,
+        String nodeId,
+        List<LogPeer> peers,
+        String bindHost,
+        Path directory,
+        TlsFiles tlsFiles,
+        Tuning tuning,
+        Consumer<Throwable> fatalErrorHandler) {
+
+    public LogOptions {
+        peers = List.copyOf(peers);
+        if (peers.stream().filter(peer -> peer.nodeId().equals(nodeId)).count() != 1) {
+            throw new IllegalArgumentException("nodeId=" + nodeId + " must occur exactly once in peers=" + peers);
+        }
+    }
+
+    /** Returns this node's entry in {@link #peers}. */
+    public LogPeer getLocalPeer() {
+        return peers.stream()
+                .filter(peer -> peer.nodeId().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** PEM files for mutual TLS. The private key is in PKCS #8 format. */
+    public record TlsFiles(Path certificate, Path privateKey, Path caCertificate) {}
+
+    /**
+     * Timeouts and snapshot thresholds.
+     *
+     * @param electionTimeout the shortest election timeout; the longest is twice this
+     * @param appendTimeout how long an append may take, leader changes included
+     * @param barrierTimeout how long a read barrier may take
+     * @param snapshotEntryCount a snapshot is taken after this many entries
+     * @param snapshotBytes a snapshot is also taken after this many bytes of entries
+     */
+    public record Tuning(
+            Duration electionTimeout,
+            Duration appendTimeout,
+            Duration barrierTimeout,
+            long snapshotEntryCount,
+            long snapshotBytes) {
+        /** For the control and center logs, where failover time matters most. */
+        public static final Tuning CONTROL =
+                new Tuning(Duration.ofMillis(500), Duration.ofSeconds(10), Duration.ofSeconds(2), 20_000, 64L << 20);
+
+        /** For the readings log, where throughput matters most. */
+        public static final Tuning BULK =
+                new Tuning(Duration.ofSeconds(1), Duration.ofSeconds(20), Duration.ofSeconds(5), 100_000, 256L << 20);
+    }
+}

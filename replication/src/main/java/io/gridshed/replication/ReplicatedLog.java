@@ -1,0 +1,64 @@
+package io.gridshed.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's handle on a replicated log that drives a {@link StateMachine}.
+ *
+ * <p>All methods are thread-safe, work on any node of the group, and do not block. Every future completes within a
+ * bounded time. Futures may complete on the apply thread, so a dependent stage must not block; use an {@code Async}
+ * stage for anything slow.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+    /** The largest entry that {@link #append} accepts. */
+    int MAX_ENTRY_BYTES = 3 << 20;
+
+    /**
+     * Appends {@code entry}, through the leader if this node is not the leader, and through a leader change if one
+     * happens. One call applies the entry at most once. Concurrent calls may be applied in any order. The caller must
+     * not modify {@code entry} afterwards.
+     *
+     * @return a future that completes once the entry is durable on a majority and applied <em>on this node</em>. It
+     *     fails with {@link LogUnavailableException} if the entry will never be applied, and with
+     *     {@link OutcomeUnknownException} if it may have been or may yet be.
+     * @throws IllegalArgumentException if {@code entry} is longer than {@link #MAX_ENTRY_BYTES}
+     */
+    CompletableFuture<AppliedEntry> append(byte[] entry);
+
+    /**
+     * Waits until this node has applied every entry that was committed before this call. Concurrent calls share one
+     * round trip. The proof is gathered after the call, so a monotonic time taken just before it is a safe start time.
+     *
+     * @return a future of the index up to which this node has applied the log. It fails with
+     *     {@link LogUnavailableException} if freshness could not be proven in time.
+     */
+    CompletableFuture<Long> readBarrier();
+
+    /** Returns a future that completes when this node has first caught up after its start. It has no timeout. */
+    CompletableFuture<Void> awaitReady();
+
+    /** Returns this node's current view of the group. */
+    LogStatus getStatus();
+
+    /** Registers {@code listener}, and calls it at once if this node is the leader now. */
+    void addLeadershipListener(LeadershipListener listener);
+
+    /** Hands leadership to another voter. Completes at once if this node is not the leader. */
+    CompletableFuture<Void> transferLeadership();
+
+    /** Replaces the group's members. New members must already be running, started on an empty directory. */
+    CompletableFuture<Void> changeMembers(List<LogPeer> members);
+
+    /** Stops this node's replica and fails its pending futures. */
+    @Override
+    void close();
+
+    /** Throws {@link IllegalArgumentException} if {@code entry} is longer than {@link #MAX_ENTRY_BYTES}. */
+    static void checkEntrySize(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "entry.length=" + entry.length + " exceeds MAX_ENTRY_BYTES=" + MAX_ENTRY_BYTES);
+        }
+    }
+}

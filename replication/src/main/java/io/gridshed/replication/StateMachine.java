@@ -1,0 +1,39 @@
+package io.gridshed.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Deterministic state derived from a log. The log calls these methods one at a time, on its apply thread.
+ *
+ * <p>An instance starts empty at every process start, also if it keeps files: the log restores the newest snapshot, if
+ * there is one, and replays the entries after it. An exception from any method is fatal to the node, so return an
+ * expected rejection as a result.
+ */
+public interface StateMachine {
+    /**
+     * Applies one committed entry and returns the result for the caller of {@link ReplicatedLog#append}. Indexes are
+     * positive and increase, with gaps. The state machine may keep {@code entry} but must not modify it.
+     */
+    byte[] apply(long index, byte[] entry);
+
+    /** Captures the current state quickly, without I/O that grows with the state. */
+    Snapshot captureSnapshot();
+
+    /**
+     * Replaces the whole state with the snapshot in {@code directory}. This also happens while the node runs, when it
+     * has fallen behind the leader's compacted log. The directory is read-only and may be deleted afterwards, so
+     * hard-link any file that is needed later.
+     */
+    void restoreSnapshot(Path directory) throws IOException;
+
+    /** State captured at one index, unaffected by later entries. */
+    @FunctionalInterface
+    interface Snapshot {
+        /**
+         * Writes files and subdirectories into the empty {@code directory}. Called once, on a background thread, while
+         * later entries are applied. Hard links to immutable files avoid copies. The log syncs and checksums the files.
+         */
+        void writeTo(Path directory) throws IOException;
+    }
+}
