@@ -1,0 +1,34 @@
+package io.gridshed.protocol.message;
+
+/**
+ * The whole desired state of one device. No field changes without a new sequence number.
+ *
+ * @param eventId the event that the state belongs to, or the empty string
+ * @param notBeforeMillis the region time before which a curtailment does not start; 0 for immediately
+ * @param expiresAtMillis the end of a curtailment's lease, in region time; a device ignores it in a release
+ */
+public record DesiredState(
+        SequenceNumber sequenceNumber,
+        String eventId,
+        int eventRevision,
+        Action action,
+        ComfortLimit comfortLimit,
+        long notBeforeMillis,
+        long expiresAtMillis) {
+
+    public DesiredState {
+        Limits.checkIdentifier("eventId", eventId);
+        Limits.checkRange("eventRevision", eventRevision, 0, Integer.MAX_VALUE);
+        Limits.checkTime("notBeforeMillis", notBeforeMillis);
+        Limits.checkTime("expiresAtMillis", expiresAtMillis);
+    }
+
+    /** Returns an immediate release that belongs to no event: the state of a newly enrolled device. */
+    public static DesiredState createIdle(SequenceNumber sequenceNumber) {
+        return new DesiredState(sequenceNumber, "", 0, Action.RELEASE, ComfortLimit.APPLIANCE_DEFAULT, 0, 0);
+    }
+
+    public boolean isCurtailment() {
+        return action instanceof Action.Curtailment;
+    }
+}

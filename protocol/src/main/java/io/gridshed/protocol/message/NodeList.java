@@ -1,0 +1,105 @@
+package io.gridshed.protocol.message;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that serve the devices of one region. Build it once and share it: it caches its hashes. */
+public final class NodeList {
+    public static final int MAX_NODE_COUNT = 32;
+
+    /** The longest text form, which keeps a sync reply within one datagram. */
+    public static final int MAX_TEXT_LENGTH = 1100;
+
+    private final List<NodeAddress> nodes;
+    private final long[] nodeHashes;
+    private final String text;
+    private final int version;
+
+    /** The order of {@code nodes} has no effect. */
+    public NodeList(List<NodeAddress> nodes) {
+        this.nodes = nodes.stream()
+                .distinct()
+                .sorted(Comparator.comparing(NodeAddress::toString))
+                .toList();
+        Limits.checkRange("nodeCount", this.nodes.size(), 1, MAX_NODE_COUNT);
+        text = this.nodes.stream().map(NodeAddress::toString).collect(Collectors.joining(" "));
+        Limits.checkRange("nodeListLength", text.length(), 1, MAX_TEXT_LENGTH);
+        nodeHashes = this.nodes.stream()
+                .mapToLong(node -> computeCrc32(node.toString()))
+                .toArray();
+        version = (int) computeCrc32(text);
+    }
+
+    /** Parses the form of {@link #toString()}. */
+    public static NodeList parse(String text) {
+        return new NodeList(Arrays.stream(text.strip().split(" +", -1))
+                .map(NodeAddress::parse)
+                .toList());
+    }
+
+    /** Returns the nodes, sorted by their text form. */
+    public List<NodeAddress> getNodes() {
+        return nodes;
+    }
+
+    /** Returns the CRC-32 of the text form, so that equal lists have equal versions on all nodes and devices. */
+    public int getVersion() {
+        return version;
+    }
+
+    /**
+     * Returns a node by rendezvous hashing: rank 0 is the device's preferred primary and rank 1 its standby. Adding or
+     * removing a node changes no other node's relative rank.
+     */
+    public NodeAddress getRankedNode(String deviceId, int rank) {
+        long deviceHash = computeCrc32(deviceId) << 32;
+        for (int candidate = 0; candidate < nodeHashes.length; candidate++) {
+            long weight = mixBits(deviceHash | nodeHashes[candidate]);
+            int higherCount = 0;
+            for (int other = 0; other < nodeHashes.length; other++) {
+                long otherWeight = mixBits(deviceHash | nodeHashes[other]);
+                if (otherWeight > weight || (otherWeight == weight && other < candidate)) {
+                    higherCount++;
+                }
+            }
+            if (higherCount == rank) {
+                return nodes.get(candidate);
+            }
+        }
+        throw new IllegalArgumentException("rank=" + rank + " is not below nodeCount=" + nodes.size());
+    }
+
+    private static long computeCrc32(String value) {
+        var checksum = new CRC32();
+        checksum.update(value.getBytes(StandardCharsets.UTF_8));
+        return checksum.getValue();
+    }
+
+    /** The finalizer of SplitMix64. */
+    private static long mixBits(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof NodeList list && text.equals(list.text);
+    }
+
+    @Override
+    public int hashCode() {
+        return version;
+    }
+
+    /** Returns the addresses separated by spaces. */
+    @Override
+    public String toString() {
+        return text;
+    }
+}

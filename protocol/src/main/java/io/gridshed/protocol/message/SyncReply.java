@@ -1,0 +1,32 @@
+package io.gridshed.protocol.message;
+
+import org.jspecify.annotations.Nullable;
+
+/** A node's answer to a {@link SyncRequest}. */
+public sealed interface SyncReply {
+    /**
+     * The device's state as of a read barrier that started after the request arrived.
+     *
+     * @param regionTimeMillis the node's region time, read after the request arrived and before the reply left
+     * @param nodeList the region's nodes, or null if the request named the present version
+     */
+    record Current(
+            long regionTimeMillis,
+            Command command,
+            UploadCredit uploadCredit,
+            @Nullable NodeList nodeList) implements SyncReply {
+        public Current {
+            Limits.checkTime("regionTimeMillis", regionTimeMillis);
+        }
+    }
+
+    /** The device belongs to another region, whose nodes these are. */
+    record Redirect(NodeList nodeList) implements SyncReply {}
+
+    /** The node cannot prove that its state is current. The device tries another, and this one after the delay. */
+    record Unavailable(int retryAfterMillis) implements SyncReply {
+        public Unavailable {
+            Limits.checkRange("retryAfterMillis", retryAfterMillis, 0, Limits.MAX_DELAY_MILLIS);
+        }
+    }
+}
