@@ -1,0 +1,27 @@
+package io.gridshed.core.results;
+
+import java.time.Instant;
+
+/** An element of a hash chain of result versions. */
+public sealed interface Manifest permits RegionalManifest, EventManifest {
+    /** Identifies the manifest fields, the row encoding and the definition of every method. */
+    int FORMAT_VERSION = 1;
+
+    int formatVersion();
+
+    String eventId();
+
+    /** Returns the position in the chain, from 1. */
+    int version();
+
+    /** Returns the hash of the preceding manifest, or the empty string in version 1. */
+    String previousHash();
+
+    ResultStage stage();
+
+    String reason();
+
+    Instant publishedAt();
+
+    ResultTotals totals();
+}

@@ -1,0 +1,43 @@
+package io.gridshed.core.results;
+
+import io.gridshed.core.verification.VerificationParameters;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * One version of one region's result for an event. Its rows are a pure function of the cut and the parameters.
+ *
+ * @param version counts from 1 without gaps
+ * @param previousHash the hash of the preceding version's manifest; empty in version 1
+ * @param pageCount the number of pages; page {@code n} has the rows of the {@code n}th range of device indexes
+ * @param rowsRoot the Merkle root of all rows, each of which contains the hash of its readings
+ */
+public record RegionalManifest(
+        int formatVersion,
+        String eventId,
+        String region,
+        int version,
+        String previousHash,
+        ResultStage stage,
+        String reason,
+        Instant publishedAt,
+        Cut cut,
+        VerificationParameters parameters,
+        int pageCount,
+        String rowsRoot,
+        ResultTotals totals,
+        List<StratumSummary> strata)
+        implements Manifest {
+    /** The last entries of the region's two logs that the version takes into account. */
+    public record Cut(long controlIndex, long readingsIndex) {}
+
+    /** @param controlSumsHash the hash of the sums from which the stratum's baseline factors follow */
+    public record StratumSummary(
+            int stratum,
+            boolean hasProfile,
+            long treatedCount,
+            long reportingControlCount,
+            long shedWh,
+            long standardErrorWh,
+            String controlSumsHash) {}
+}

@@ -1,0 +1,36 @@
+package io.gridshed.core.results;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.VerificationParameters;
+
+/**
+ * The {@code results} section of the cluster configuration.
+ *
+ * @param method the method of an event's first version; later versions keep their predecessor's
+ * @param minimumControlCount the number of reporting controls below which a stratum uses the fallback method
+ * @param provisionalDelayS the time from the end of the event window to the automatic first version
+ * @param restatementIntervalS the minimum time between a version and an automatic successor for late data
+ * @param finalDelayS the time from the end of the event window to the final version
+ */
+public record ResultSettings(
+        BaselineMethod method,
+        int minimumControlCount,
+        int provisionalDelayS,
+        int restatementIntervalS,
+        int finalDelayS) {
+    public static final ResultSettings DEFAULT = new ResultSettings(
+            BaselineMethod.CONTROL_GROUP, VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT, 600, 3600, 48 * 3600);
+
+    public ResultSettings {
+        checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);
+        checkArgument(provisionalDelayS >= 0, "provisional_delay_s=%s must not be negative", provisionalDelayS);
+        checkArgument(restatementIntervalS >= 1, "restatement_interval_s=%s must be positive", restatementIntervalS);
+        checkArgument(
+                finalDelayS >= provisionalDelayS,
+                "final_delay_s=%s must be at least provisional_delay_s=%s",
+                finalDelayS,
+                provisionalDelayS);
+    }
+}

@@ -1,0 +1,76 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Sums of rounded rows of treated devices.
+ *
+ * @param standardErrorWh the standard error of {@code shedWh}; it covers only rows computed from a control group
+ * @param shedLowWh the lower limit of the 95% confidence interval of {@code shedWh}
+ * @param shedHighWh the upper limit of that interval
+ * @param flagCounts the number of treated devices with each flag
+ */
+public record ResultTotals(
+        long treatedCount,
+        long controlCount,
+        long shedWh,
+        long standardErrorWh,
+        long shedLowWh,
+        long shedHighWh,
+        long reboundWh,
+        long grossDischargeWh,
+        long missingIntervalCount,
+        Map<String, Long> flagCounts) {
+    private static final double NORMAL_QUANTILE_975 = 1.96;
+
+    public ResultTotals {
+        flagCounts = ImmutableSortedMap.copyOf(flagCounts);
+    }
+
+    /** Creates totals whose confidence interval follows from {@code variance}, in square watt-hours. */
+    static ResultTotals createFromVariance(
+            long treatedCount,
+            long controlCount,
+            long shedWh,
+            double variance,
+            long reboundWh,
+            long grossDischargeWh,
+            long missingIntervalCount,
+            Map<String, Long> flagCounts) {
+        double standardErrorWh = Math.sqrt(variance);
+        long marginWh = Math.round(NORMAL_QUANTILE_975 * standardErrorWh);
+        return new ResultTotals(
+                treatedCount,
+                controlCount,
+                shedWh,
+                Math.round(standardErrorWh),
+                shedWh - marginWh,
+                shedWh + marginWh,
+                reboundWh,
+                grossDischargeWh,
+                missingIntervalCount,
+                flagCounts);
+    }
+
+    /** Adds totals whose errors are independent. */
+    public static ResultTotals sumTotals(List<ResultTotals> parts) {
+        Map<String, Long> flagCounts = new TreeMap<>();
+        double variance = 0;
+        for (ResultTotals part : parts) {
+            part.flagCounts.forEach((flag, count) -> flagCounts.merge(flag, count, Long::sum));
+            variance += (double) part.standardErrorWh * part.standardErrorWh;
+        }
+        return createFromVariance(
+                parts.stream().mapToLong(ResultTotals::treatedCount).sum(),
+                parts.stream().mapToLong(ResultTotals::controlCount).sum(),
+                parts.stream().mapToLong(ResultTotals::shedWh).sum(),
+                variance,
+                parts.stream().mapToLong(ResultTotals::reboundWh).sum(),
+                parts.stream().mapToLong(ResultTotals::grossDischargeWh).sum(),
+                parts.stream().mapToLong(ResultTotals::missingIntervalCount).sum(),
+                flagCounts);
+    }
+}

@@ -1,0 +1,43 @@
+package io.gridshed.core.verification;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** The ways to estimate what a device would have consumed without the event. */
+public enum BaselineMethod {
+    CONTROL_GROUP,
+    AVERAGE_10,
+    CAISO_10_IN_10,
+    CAISO_5_IN_10,
+    PJM_4_OF_5,
+    NYISO_5_OF_10,
+    NYISO_5_OF_10_UNADJUSTED,
+    ERCOT_8_OF_10,
+    /** {@link #AVERAGE_10} without the floor at zero, for devices that export energy. Batteries always use it. */
+    DIRECT_METERING;
+
+    private final String externalName = name().toLowerCase(Locale.ROOT);
+
+    /**
+     * Returns the method with {@code externalName}, in any letter case.
+     *
+     * @throws IllegalArgumentException if there is none
+     */
+    public static BaselineMethod parseName(String externalName) {
+        for (BaselineMethod method : values()) {
+            if (method.externalName.equalsIgnoreCase(externalName)) {
+                return method;
+            }
+        }
+        List<String> names =
+                Arrays.stream(values()).map(BaselineMethod::toString).toList();
+        throw new IllegalArgumentException("method=" + externalName + " is unknown; expected one of " + names);
+    }
+
+    /** Returns the name that files, the API and the command line use. */
+    @Override
+    public String toString() {
+        return externalName;
+    }
+}

@@ -1,0 +1,32 @@
+package io.gridshed.core.verification;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One device's result for one event. A control has a row too, with zero shed, because its readings are inputs.
+ *
+ * @param method the method that produced this row, which differs from the version's for batteries and fallbacks
+ * @param shedWh baseline minus metered energy over the credited intervals; may be negative
+ * @param meteredWh metered energy over the credited intervals
+ * @param reboundWh metered minus baseline energy over the three hours after the window
+ * @param grossDischargeWh energy exported during the credited intervals
+ * @param missingIntervalCount intervals of the window that lack a usable reading or a baseline
+ * @param selectedDays the baseline days, as days before the event day
+ * @param adjustment the same-day adjustment as an exact fraction, such as {@code *6/5} or {@code +1405/3}, or empty
+ * @param readingCount the number of readings that the row depends on
+ * @param inputHash the SHA-256 of those readings, in hexadecimal
+ */
+public record ResultRow(
+        Participant participant,
+        BaselineMethod method,
+        long shedWh,
+        long meteredWh,
+        long reboundWh,
+        long grossDischargeWh,
+        int missingIntervalCount,
+        List<Integer> selectedDays,
+        String adjustment,
+        Set<ResultFlag> flags,
+        int readingCount,
+        String inputHash) {}
