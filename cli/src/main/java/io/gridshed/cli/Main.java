@@ -1,5 +1,46 @@
 package io.gridshed.cli;
 
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IExitCodeGenerator;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code gridshed} command. */
+@Command(
+        name = "gridshed",
+        description = "Sheds load across enrolled homes, and proves every kWh.",
+        version = "Gridshed 0.1.0",
+        mixinStandardHelpOptions = true,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {})
 public final class Main {
     private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Prints an expected failure as one line. Any other exception is a defect and keeps its stack trace. */
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) throws Exception {
+        int exitStatus = switch (failure) {
+            case IExitCodeGenerator generator -> generator.getExitCode();
+            case InvalidInputException _ -> ExitStatus.INVALID_INPUT;
+            case IOException _, UncheckedIOException _ -> ExitStatus.FAILURE;
+            default -> throw failure;
+        };
+        command.getErr().println("gridshed: " + failure.getMessage());
+        return exitStatus;
+    }
 }

@@ -1,0 +1,43 @@
+package io.gridshed.api.config;
+
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The layout that {@code cluster init} writes: the configuration file, with secrets and node data beside it. */
+public record ClusterDirectory(Path configFile) {
+    public ClusterDirectory {
+        configFile = configFile.toAbsolutePath().normalize();
+    }
+
+    public static ClusterDirectory at(Path dataDirectory) {
+        return new ClusterDirectory(dataDirectory.resolve("cluster.yaml"));
+    }
+
+    public ClusterConfig readConfig() {
+        if (!Files.exists(configFile)) {
+            throw new InvalidInputException(
+                    configFile + " does not exist. Run 'gridshed cluster init', or pass the cluster's --data-dir.");
+        }
+        return Mappers.readYamlFile(configFile, ClusterConfig.class);
+    }
+
+    public void writeConfig(ClusterConfig config) throws IOException {
+        Files.writeString(configFile, Mappers.YAML.writeValueAsString(config));
+    }
+
+    public ClusterSecrets getSecrets() {
+        return new ClusterSecrets(resolve("secrets"));
+    }
+
+    /** Returns the directory that holds all durable state of a node. */
+    public Path getNodeDirectory(String nodeId) {
+        return resolve("nodes").resolve(nodeId);
+    }
+
+    public Path resolve(String name) {
+        return configFile.resolveSibling(name);
+    }
+}

@@ -1,0 +1,126 @@
+package io.gridshed.api.config;
+
+import io.gridshed.api.format.InvalidInputException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+
+/** Reads keys and certificates from PEM files. A missing or malformed file is an {@link InvalidInputException}. */
+public final class KeyFiles {
+    /** The key algorithm of the certificate authority and of the nodes. */
+    public static final String TLS_KEY_ALGORITHM = "EC";
+
+    private KeyFiles() {}
+
+    public static String readText(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
+    public static PrivateKey readPrivateKey(Path file, String algorithm) {
+        try {
+            return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(readPem(file)));
+        } catch (IOException | GeneralSecurityException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
+    public static PublicKey readPublicKey(Path file, String algorithm) {
+        try {
+            return KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(readPem(file)));
+        } catch (IOException | GeneralSecurityException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
+    public static List<X509Certificate> readCertificates(Path file) {
+        try {
+            return CertificateFactory.getInstance("X.509")
+                    .generateCertificates(
+                            new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.US_ASCII)))
+                    .stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+        } catch (GeneralSecurityException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
+    /** Returns a TLS client context that trusts only the certificates in {@code authorityFile}. */
+    public static SSLContext createClientContext(Path authorityFile) {
+        try {
+            KeyStore store = createEmptyStore();
+            for (X509Certificate certificate : readCertificates(authorityFile)) {
+                store.setCertificateEntry(certificate.getSerialNumber().toString(), certificate);
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw describeFailure(authorityFile, e);
+        }
+    }
+
+    /** Returns a TLS server context that presents a node's certificate. */
+    public static SSLContext createServerContext(Path certificateFile, Path keyFile) {
+        try {
+            char[] password = new char[0];
+            KeyStore store = createEmptyStore();
+            store.setKeyEntry(
+                    "node",
+                    readPrivateKey(keyFile, TLS_KEY_ALGORITHM),
+                    password,
+                    readCertificates(certificateFile).toArray(X509Certificate[]::new));
+            var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keyManagers.init(store, password);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(keyManagers.getKeyManagers(), null, null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw describeFailure(certificateFile, e);
+        }
+    }
+
+    private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
+    }
+
+    private static byte[] readPem(Path file) throws IOException {
+        try (var reader = new PemReader(new StringReader(readText(file)))) {
+            PemObject object = reader.readPemObject();
+            if (object == null) {
+                throw new IOException("no PEM block");
+            }
+            return object.getContent();
+        }
+    }
+
+    private static InvalidInputException describeFailure(Path file, Exception cause) {
+        return new InvalidInputException(file + ": cannot be read (" + cause + ")", cause);
+    }
+}

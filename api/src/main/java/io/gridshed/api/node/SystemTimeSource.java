@@ -1,0 +1,20 @@
+package io.gridshed.api.node;
+
+import io.gridshed.core.time.TimeSource;
+
+/** The operating system's clocks. Server code reads the wall clock nowhere else. */
+public final class SystemTimeSource implements TimeSource {
+    public static final SystemTimeSource INSTANCE = new SystemTimeSource();
+
+    private SystemTimeSource() {}
+
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+}
