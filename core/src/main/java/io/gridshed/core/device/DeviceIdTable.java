@@ -1,0 +1,137 @@
+package io.gridshed.core.device;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkElementIndex;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * Maps identifiers to dense indexes and back, in about 16 bytes per identifier plus its UTF-8 bytes.
+ *
+ * <p>Indexes are assigned from 0 in order of addition and are never reused, so the first {@code n} identifiers never
+ * change: a snapshot needs only {@link #getCount}. One thread adds; any thread reads without locks.
+ */
+public final class DeviceIdTable {
+    public static final int NOT_FOUND = -1;
+    public static final int MAX_ID_BYTES = 64;
+
+    private static final int PAGE_SHIFT = 16;
+    private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+
+    /** Each identifier is a length byte and its bytes, within one page. */
+    private volatile byte[][] pages = new byte[0][];
+
+    private int nextAddress;
+    private final IntColumn addresses = new IntColumn();
+
+    /** Open addressing with linear probing; a slot holds index + 1, or 0 if it is empty. */
+    private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
+
+    private volatile int count;
+
+    /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
+    public static boolean isValidId(String id) {
+        return !id.isEmpty() && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    /** Returns the index of {@code id}, or {@link #NOT_FOUND}. */
+    public int findIndex(String id) {
+        byte[] bytes = id.getBytes(UTF_8);
+        return findIndex(bytes, 0, bytes.length);
+    }
+
+    /** Returns the index of the identifier with these UTF-8 bytes, or {@link #NOT_FOUND}. */
+    public int findIndex(byte[] bytes, int offset, int length) {
+        AtomicIntegerArray currentSlots = slots;
+        int mask = currentSlots.length() - 1;
+        for (int slot = computeHash(bytes, offset, length) & mask; ; slot = (slot + 1) & mask) {
+            int index = currentSlots.getAcquire(slot) - 1;
+            if (index == NOT_FOUND || hasBytes(index, bytes, offset, length)) {
+                return index;
+            }
+        }
+    }
+
+    public String getId(int index) {
+        return new String(getIdBytes(index), UTF_8);
+    }
+
+    /** Returns a copy of the identifier's UTF-8 bytes. */
+    public byte[] getIdBytes(int index) {
+        int address = addresses.getValue(checkElementIndex(index, count));
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        return Arrays.copyOfRange(page, start + 1, start + 1 + page[start]);
+    }
+
+    /** Returns the index of {@code id}, and adds it first if it is new. It must satisfy {@link #isValidId}. */
+    public int addId(String id) {
+        byte[] bytes = id.getBytes(UTF_8);
+        checkArgument(
+                bytes.length > 0 && bytes.length <= MAX_ID_BYTES, "id=%s must have 1 to %s bytes", id, MAX_ID_BYTES);
+        int index = findIndex(bytes, 0, bytes.length);
+        if (index != NOT_FOUND) {
+            return index;
+        }
+        index = count;
+        if (index >= slots.length() / 2) {
+            growSlots();
+        }
+        addresses.setValue(index, storeBytes(bytes));
+        count = index + 1;
+        insertIndex(slots, index, bytes);
+        return index;
+    }
+
+    private int storeBytes(byte[] bytes) {
+        int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
+        if (allocatedBytes - nextAddress <= bytes.length) {
+            byte[][] newPages = Arrays.copyOf(pages, pages.length + 1);
+            newPages[pages.length] = new byte[PAGE_BYTES];
+            pages = newPages;
+            nextAddress = allocatedBytes;
+        }
+        int address = nextAddress;
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        page[start] = (byte) bytes.length;
+        System.arraycopy(bytes, 0, page, start + 1, bytes.length);
+        nextAddress += 1 + bytes.length;
+        return address;
+    }
+
+    private void growSlots() {
+        var newSlots = new AtomicIntegerArray(slots.length() * 2);
+        for (int index = 0; index < count; index++) {
+            insertIndex(newSlots, index, getIdBytes(index));
+        }
+        slots = newSlots;
+    }
+
+    private boolean hasBytes(int index, byte[] bytes, int offset, int length) {
+        int address = addresses.getValue(index);
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        return Arrays.equals(page, start + 1, start + 1 + page[start], bytes, offset, offset + length);
+    }
+
+    private static void insertIndex(AtomicIntegerArray slots, int index, byte[] bytes) {
+        int mask = slots.length() - 1;
+        int slot = computeHash(bytes, 0, bytes.length) & mask;
+        while (slots.getPlain(slot) != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots.setRelease(slot, index + 1);
+    }
+
+    private static int computeHash(byte[] bytes, int offset, int length) {
+        return Hashing.murmur3_32_fixed().hashBytes(bytes, offset, length).asInt();
+    }
+}

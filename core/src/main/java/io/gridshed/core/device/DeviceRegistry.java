@@ -1,0 +1,57 @@
+package io.gridshed.core.device;
+
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
+
+/**
+ * The devices that a region owns or once owned, by {@code deviceIndex}.
+ *
+ * <p>Indexes are dense and never reused; a device that returns gets its old index. Any thread may read, without locks.
+ * Each getter is atomic by itself. An absent name is the empty string.
+ */
+public interface DeviceRegistry {
+    /** Returns the number of indexes in use, those of released devices included. It never decreases. */
+    int getDeviceCount();
+
+    /** Returns the device's index, or {@link DeviceIdTable#NOT_FOUND}. */
+    int findDeviceIndex(String deviceId);
+
+    String getDeviceId(int deviceIndex);
+
+    /** Returns false for a device that was moved away or removed. */
+    boolean isOwned(int deviceIndex);
+
+    /**
+     * Returns whether a reading whose interval starts at {@code timeMillis} belongs to this region. The region of a
+     * device's first enrollment owns all of its earlier history.
+     */
+    boolean isOwnedAt(int deviceIndex, long timeMillis);
+
+    /** Returns the region to which the device moved, or the empty string if it is owned or was removed. */
+    String getDestinationRegion(int deviceIndex);
+
+    DeviceType getDeviceType(int deviceIndex);
+
+    int getRatedWatts(int deviceIndex);
+
+    String getHomeId(int deviceIndex);
+
+    String getSubstation(int deviceIndex);
+
+    String getFeeder(int deviceIndex);
+
+    String getProgram(int deviceIndex);
+
+    int getKeyGeneration(int deviceIndex);
+
+    /** Returns the highest opt-out counter committed for the device, or 0. */
+    int getOptOutCounter(int deviceIndex);
+
+    /** Returns the number of events that selected the device in its program's present season. */
+    int getSeasonEventCount(int deviceIndex);
+
+    /** Returns when an event last released the device, rounded up to a second, or 0 if none did. */
+    long getLastReleaseMillis(int deviceIndex);
+
+    DeviceRecord getDeviceRecord(int deviceIndex);
+}

@@ -1,0 +1,24 @@
+package io.gridshed.core.region;
+
+import java.time.Duration;
+
+/** The durations on which the freshness and expiry guarantees rest. */
+public final class ControlTiming {
+    /** A curtailment may be written to a socket only this long after the start of a completed read barrier. */
+    public static final Duration SEND_WINDOW = Duration.ofMillis(200);
+
+    /** A message's {@code deliver_by} is its send time plus this. */
+    public static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A node whose region time is further than this from the majority of its cell does not serve. */
+    public static final Duration MAX_SERVER_SKEW = Duration.ofSeconds(1);
+
+    /** A lease lasts this long, plus the device's own share of {@link #LEASE_STAGGER}. */
+    public static final Duration MIN_LEASE = Duration.ofMinutes(10);
+
+    public static final Duration LEASE_STAGGER = Duration.ofMinutes(5);
+
+    public static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(3);
+
+    private ControlTiming() {}
+}

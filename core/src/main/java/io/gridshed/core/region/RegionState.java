@@ -1,0 +1,45 @@
+package io.gridshed.core.region;
+
+import com.google.common.collect.ImmutableList;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.EventSpec;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The committed control state of a region, as far as this node has applied it.
+ *
+ * <p>Any thread may read, without locks. The registry and shadow table are live views that stay valid when a snapshot
+ * is restored. A read that must observe every acknowledged change needs a read barrier first.
+ */
+public interface RegionState {
+    DeviceRegistry getRegistry();
+
+    ShadowTable getShadows();
+
+    /** Returns the log index of the last entry that is fully applied. Read barriers do not advance it. */
+    long getAppliedIndex();
+
+    /** Returns the highest region time in the applied log. */
+    long getLoggedTimeMillis();
+
+    /** Returns the ownership epoch, or 0 if the center has assigned none. */
+    long getEpoch();
+
+    /** Returns whether rounds are accepted: the region has an epoch and is not being rebuilt. */
+    boolean isDispatchEnabled();
+
+    /** Returns all events, finished ones and tombstones included, oldest first. */
+    ImmutableList<RegionEvent> getEvents();
+
+    Optional<RegionEvent> findEvent(String eventId);
+
+    /**
+     * Returns a new bitmap of the devices that a round of {@code spec} could hold at {@code timeMillis}: owned, in
+     * scope, not exempt or opted out, within their program's limits, and not assigned to another event of equal or
+     * higher priority. The event's own assigned devices are included. This scans the registry.
+     */
+    RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis);
+
+    void addListener(RegionListener listener);
+}

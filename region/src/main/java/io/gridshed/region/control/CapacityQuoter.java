@@ -1,0 +1,11 @@
+package io.gridshed.region.control;
+
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.proto.EventSpec;
+
+/** Answers the center's quotes and previews. */
+@FunctionalInterface
+public interface CapacityQuoter {
+    /** Is called on any node and on several threads, after a read barrier. It may scan the registry. */
+    CapacityQuote quoteCapacity(EventSpec spec);
+}

@@ -1,0 +1,43 @@
+package io.gridshed.region.control;
+
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the gateway, the round scheduler and the verifier use of a node's control log.
+ *
+ * <p>Any thread may call any method, and none blocks. Futures complete on threads of the log, so their continuations
+ * must not block either.
+ */
+public interface ControlPlane {
+    RegionState getState();
+
+    /** Returns region time, which never decreases. It means nothing while {@link #isClockValid} is false. */
+    long getRegionTimeMillis();
+
+    /** Returns whether region time is set and agrees with the cell's majority. Serve no device while it is false. */
+    boolean isClockValid();
+
+    /** Returns whether this node believes that it leads. This is a hint for scheduling, never a fence. */
+    boolean isLeader();
+
+    /**
+     * Completes when {@link #getState} holds every entry that was committed before this call, and fails if the node
+     * cannot prove that in time.
+     */
+    CompletableFuture<Void> startReadBarrier();
+
+    /**
+     * Commits a round, and completes once {@link #getState} shows it. A stale round completes with a rejection. After a
+     * failure the outcome is unknown; it is safe to plan the same round number again.
+     */
+    CompletableFuture<ControlResult> appendRound(RoundEntry round);
+
+    /**
+     * Queues the opt-out state that a device reported, unless a counter at least as high is committed. A full queue
+     * drops it, since every sync repeats it. Until it commits, the caller must itself withhold curtailments.
+     */
+    void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut);
+}
