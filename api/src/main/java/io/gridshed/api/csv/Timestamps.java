@@ -1,0 +1,79 @@
+package io.gridshed.api.csv;
+
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the unambiguous spellings of a date and time that spreadsheets and meter systems write. */
+final class Timestamps {
+    private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\d{1,2}[/-]\\d{1,2}[/-]\\d{2,4}\\b.*");
+    private static final List<DateTimeFormatter> FORMATS = Stream.of(
+                    "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
+            .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", " a")))
+            .toList();
+
+    private Timestamps() {}
+
+    /**
+     * @param zone the time zone of a value without an offset, or null to require an offset
+     * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
+     */
+    static Instant parse(String text, @Nullable ZoneId zone) {
+        TemporalAccessor parsed = parseFields(text);
+        LocalDateTime local = LocalDateTime.from(parsed);
+        ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
+        if (offset != null) {
+            return local.toInstant(offset);
+        }
+        if (zone == null) {
+            throw new IllegalArgumentException("has no UTC offset; add one, as in 2026-07-01T17:00:00Z");
+        }
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.size() != 1) {
+            throw new IllegalArgumentException(
+                    "%s in time zone %s because of a daylight-saving change; add a UTC offset"
+                            .formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", zone));
+        }
+        return local.toInstant(offsets.getFirst());
+    }
+
+    private static TemporalAccessor parseFields(String text) {
+        if (DAY_OR_MONTH_FIRST.matcher(text).matches()) {
+            throw new IllegalArgumentException("has an ambiguous order of day and month; write the date as YYYY-MM-DD");
+        }
+        DateTimeParseException failure = null;
+        for (DateTimeFormatter format : FORMATS) {
+            try {
+                return format.parse(text);
+            } catch (DateTimeParseException e) {
+                failure = e;
+            }
+        }
+        throw new IllegalArgumentException("is not a date and time, such as 2026-07-01T17:00:00Z", failure);
+    }
+
+    private static DateTimeFormatter createFormat(String datePattern, String hourPattern, String markerPattern) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(datePattern + "['T'][ ]" + hourPattern + ":mm[:ss]")
+                .optionalStart()
+                .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                .optionalEnd()
+                .appendPattern(markerPattern + "[ ][XXX][XX][X]['UTC']")
+                .toFormatter(Locale.ENGLISH)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+}

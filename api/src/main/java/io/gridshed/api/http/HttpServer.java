@@ -1,0 +1,189 @@
+package io.gridshed.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import io.gridshed.api.auth.Authenticator;
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.config.NodePort;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.replication.ReplicatedLog;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTPS server. It authenticates and authorizes each request, and reports every error as a problem. */
+public final class HttpServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+    private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Authenticator authenticator;
+    private final MeterRegistry metrics;
+    private final Javalin javalin;
+
+    private HttpServer(NodeContext context, Authenticator authenticator, List<Route> routes) {
+        this.authenticator = authenticator;
+        metrics = context.metrics();
+        javalin = Javalin.create(config -> {
+            config.startup.showJavalinBanner = false;
+            config.startup.showOldJavalinVersionWarning = false;
+            config.concurrency.useVirtualThreads = true;
+            config.http.prefer405over404 = true;
+            config.http.compressionStrategy = CompressionStrategy.NONE;
+            addTlsConnector(config, context);
+            config.routes.exception(Exception.class, HttpServer::sendProblem);
+            config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
+            for (Route route : routes) {
+                config.routes.addHttpHandler(
+                        HandlerType.findOrCreate(route.method()), route.path(), exchange -> serve(route, exchange));
+            }
+        });
+    }
+
+    /**
+     * Serves {@code routes} and those of {@link NodeRoutes} on the node's HTTPS port.
+     *
+     * @param logs the node's replicated logs by name; the node is ready when they all are
+     * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
+     */
+    public static HttpServer start(
+            NodeContext context,
+            Map<String, ReplicatedLog> logs,
+            Predicate<String> isTokenRevoked,
+            List<Route> routes) {
+        var authority = new TokenAuthority(context.secrets().readTokenSecret());
+        var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
+        var server = new HttpServer(context, authenticator, NodeRoutes.addTo(routes, context, logs));
+        server.javalin.start();
+        return server;
+    }
+
+    @Override
+    public void close() {
+        javalin.stop();
+    }
+
+    /** Formats a response for a terminal: indented, with a final line break. */
+    static byte[] formatJson(Object value) throws JsonProcessingException {
+        return (JSON_WRITER.writeValueAsString(value) + "\n").getBytes(UTF_8);
+    }
+
+    private static void addTlsConnector(JavalinConfig config, NodeContext context) {
+        String nodeId = context.node().id();
+        var tls = new SslContextFactory.Server();
+        tls.setSslContext(KeyFiles.createServerContext(
+                context.secrets().getNodeCertificateFile(nodeId),
+                context.secrets().getNodeKeyFile(nodeId)));
+        InetSocketAddress address = context.node().getBindAddress(NodePort.HTTPS);
+        config.jetty.addConnector((server, http) -> {
+            // The node has one certificate, and the client checks its names.
+            http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+            var connector = new ServerConnector(
+                    server, 1, 1, new SslConnectionFactory(tls, "http/1.1"), new HttpConnectionFactory(http));
+            connector.setHost(address.getHostString());
+            connector.setPort(address.getPort());
+            connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+            return connector;
+        });
+    }
+
+    private void serve(Route route, Context exchange) {
+        Timer.Sample sample = Timer.start(metrics);
+        exchange.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
+        try {
+            var request = new Request(exchange, route, authorize(route, exchange));
+            checkQueryParameters(route, exchange);
+            exchange.contentType(route.responseContent().mediaType());
+            route.handler().handleRequest(request, exchange.res().getOutputStream());
+        } catch (IOException | RuntimeException e) {
+            sendProblem(e, exchange);
+        }
+        sample.stop(metrics.timer(
+                "gridshed.http.requests",
+                "method",
+                route.method(),
+                "route",
+                route.path(),
+                "status",
+                Integer.toString(exchange.statusCode())));
+    }
+
+    private @Nullable Principal authorize(Route route, Context exchange) {
+        Role requiredRole = route.requiredRole();
+        if (requiredRole == null) {
+            return null;
+        }
+        String header = exchange.header("Authorization");
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw ProblemType.UNAUTHENTICATED.createException("Send the header 'Authorization: Bearer TOKEN'");
+        }
+        Principal principal = authenticator
+                .authenticate(header.substring(BEARER_PREFIX.length()).strip())
+                .orElseThrow(() -> ProblemType.UNAUTHENTICATED.createException(
+                        "The token was not issued by this cluster, has expired or was revoked"));
+        if (!principal.role().includes(requiredRole)) {
+            throw ProblemType.FORBIDDEN.createException("%s %s requires role=%s, but principal=%s has role=%s"
+                    .formatted(route.method(), route.path(), requiredRole, principal.name(), principal.role()));
+        }
+        return principal;
+    }
+
+    private static void checkQueryParameters(Route route, Context exchange) {
+        for (String name : exchange.queryParamMap().keySet()) {
+            if (!route.queryParameters().containsKey(name)) {
+                throw new InvalidInputException("unknown query parameter '%s'; expected one of %s"
+                        .formatted(name, route.queryParameters().keySet()));
+            }
+        }
+    }
+
+    private static void sendProblem(Exception failure, Context exchange) {
+        if (exchange.res().isCommitted()) {
+            // Without the final chunk, the client cannot take the truncated body for a complete one.
+            LOG.warn("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());
+            ServletContextRequest.getServletContextRequest(exchange.req())
+                    .getServletChannel()
+                    .abort(failure);
+            return;
+        }
+        Problem problem = Problems.fromException(failure);
+        exchange.res().resetBuffer();
+        if (problem.hasType(ProblemType.UNAUTHENTICATED)) {
+            exchange.header("WWW-Authenticate", "Bearer");
+        }
+        exchange.status(problem.status()).contentType(Problem.MEDIA_TYPE);
+        try {
+            exchange.res().getOutputStream().write(formatJson(problem));
+        } catch (IOException e) {
+            LOG.debug("The client of {} {} has disconnected", exchange.method(), exchange.path(), e);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.gridshed.api.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.primitives.Longs;
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request, already authenticated and authorized for its route. */
+public final class Request {
+    public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+    private static final Pattern IDEMPOTENCY_KEY = Pattern.compile("[!-~]{1,128}");
+
+    private final Context context;
+    private final Route route;
+    private final @Nullable Principal principal;
+
+    Request(Context context, Route route, @Nullable Principal principal) {
+        this.context = context;
+        this.route = route;
+        this.principal = principal;
+    }
+
+    /** Returns the caller of a route that requires a role. */
+    public Principal getPrincipal() {
+        return requireNonNull(principal, "The route requires no token");
+    }
+
+    /** Returns the {@code Idempotency-Key} header, or a new random key if there is none. */
+    public String getIdempotencyKey() {
+        String key = context.header(IDEMPOTENCY_KEY_HEADER);
+        if (key == null) {
+            return UUID.randomUUID().toString();
+        }
+        checkIdempotencyKey(key);
+        return key;
+    }
+
+    public static void checkIdempotencyKey(String key) {
+        if (!IDEMPOTENCY_KEY.matcher(key).matches()) {
+            throw new InvalidInputException("The idempotency key must be 1 to 128 ASCII characters without spaces");
+        }
+    }
+
+    public String getPathParameter(String name) {
+        return context.pathParam(name);
+    }
+
+    public long getIntegerPathParameter(String name, long min, long max) {
+        return parseInteger(name, getPathParameter(name), min, max);
+    }
+
+    public Optional<String> findQueryParameter(String name) {
+        return getQueryParameters(name).stream().findFirst();
+    }
+
+    /** Returns every value of a query parameter that may be repeated. */
+    public List<String> getQueryParameters(String name) {
+        checkArgument(route.queryParameters().containsKey(name), "The route declares no query parameter %s", name);
+        return context.queryParams(name);
+    }
+
+    public Optional<Long> findIntegerQueryParameter(String name, long min, long max) {
+        return findQueryParameter(name).map(text -> parseInteger(name, text, min, max));
+    }
+
+    /** Returns whether the query parameter is {@code true} or present without a value. */
+    public boolean getBooleanQueryParameter(String name) {
+        String text = findQueryParameter(name).orElse("false");
+        return switch (text) {
+            case "true", "" -> true;
+            case "false" -> false;
+            default -> throw new InvalidInputException("%s='%s' must be true or false".formatted(name, text));
+        };
+    }
+
+    public PageRequest getPageRequest() {
+        long limit =
+                findIntegerQueryParameter("limit", 1, PageRequest.MAX_LIMIT).orElse((long) PageRequest.DEFAULT_LIMIT);
+        return new PageRequest(findQueryParameter("cursor").orElse(null), (int) limit);
+    }
+
+    /** Reads the body as JSON whatever its {@code Content-Type}, so that {@code curl -d} works. No body means {}. */
+    public <T> T readJson(Class<T> type) throws IOException {
+        byte[] body = openBody().readAllBytes();
+        try {
+            T value = Mappers.JSON
+                    .readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(body.length == 0 ? "{}".getBytes(UTF_8) : body);
+            if (value == null) {
+                throw new InvalidInputException("The request body must be a JSON object");
+            }
+            return value;
+        } catch (JsonProcessingException e) {
+            throw new InvalidInputException(JsonErrors.describeError(e), e);
+        }
+    }
+
+    /** Returns the body, which fails with status 413 once it exceeds the route's limit. */
+    public InputStream openBody() {
+        return new LimitedBody(context.bodyInputStream(), context.req().getContentLengthLong(), route.maxBodyBytes());
+    }
+
+    void setResponseStatus(int statusCode) {
+        context.status(statusCode);
+    }
+
+    static long parseInteger(String name, String text, long min, long max) {
+        Long value = Longs.tryParse(text);
+        if (value == null || value < min || value > max) {
+            throw new InvalidInputException("%s='%s' must be an integer from %d to %d".formatted(name, text, min, max));
+        }
+        return value;
+    }
+}

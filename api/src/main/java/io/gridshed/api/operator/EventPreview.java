@@ -1,0 +1,34 @@
+package io.gridshed.api.operator;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+
+/**
+ * What an event would do if it were created now. Nothing is reserved.
+ *
+ * @param capacityMw what the reachable regions can hold for the whole event
+ * @param deviceCount the devices needed at the start
+ * @param warnings reasons for which creating the event needs {@code confirm}
+ */
+public record EventPreview(
+        double targetMw,
+        Instant start,
+        Instant end,
+        Instant hardEnd,
+        double capacityMw,
+        double shortfallMw,
+        long deviceCount,
+        List<Region> regions,
+        List<String> unreachableRegions,
+        List<String> warnings) {
+    /** One region's quote. {@code hourlyCapacityMw} has one value per hour from the start. */
+    public record Region(
+            String region,
+            ZoneId timeZone,
+            double shareMw,
+            double capacityMw,
+            List<Double> hourlyCapacityMw,
+            long candidateCount,
+            long deviceCount) {}
+}

@@ -1,0 +1,22 @@
+package io.gridshed.api.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event with its live state in each region.
+ *
+ * @param measuredMw the sum over the regions that have a measurement; absent if none has
+ * @param shortfallMw how far the target exceeds what the regions can deliver
+ * @param pendingRegions regions that have not confirmed the newest revision
+ * @param unreachableRegions regions that did not answer, whose figures are missing from the sums
+ */
+public record EventStatus(
+        EventSummary event,
+        @Nullable Double measuredMw,
+        double shortfallMw,
+        long assignedCount,
+        long confirmedCount,
+        List<String> pendingRegions,
+        List<String> unreachableRegions,
+        List<RegionEventStatus> regions) {}

@@ -1,0 +1,228 @@
+package io.gridshed.api.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.NodeInfo;
+import io.gridshed.api.http.NodeRoutes;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.Problem;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Route;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.reflect.Type;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A client of the operator API that fails over between the nodes of one site. Thread-safe; every call blocks.
+ *
+ * <p>A change returns an {@link OperationResponse} with one of four outcomes. Every other failure, such as invalid input
+ * or an unavailable site during a read, is a {@link ProblemException}.
+ */
+public final class OperatorClient implements AutoCloseable {
+    public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final ObjectReader READER =
+            Mappers.JSON.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final ApiTransport transport;
+
+    /** Receives one change of a round. */
+    @FunctionalInterface
+    public interface RoundDeviceConsumer {
+        void acceptDevice(String deviceId, boolean isAdded);
+    }
+
+    /** @param retryTimeout how long a request is repeated while no node can answer; zero tries each node once */
+    public OperatorClient(List<URI> nodes, Path authorityFile, String token, Duration retryTimeout) {
+        transport = new ApiTransport(nodes, authorityFile, token, retryTimeout);
+    }
+
+    /** Connects to the nodes of {@code site} as the cluster's first administrator. */
+    public static OperatorClient connect(ClusterDirectory directory, String site) {
+        return connect(directory, directory.readConfig().getSiteNodes(site), DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /** Connects to {@code nodes} as the cluster's first administrator. */
+    public static OperatorClient connect(ClusterDirectory directory, List<NodeConfig> nodes, Duration retryTimeout) {
+        ClusterSecrets secrets = directory.getSecrets();
+        return new OperatorClient(
+                nodes.stream().map(NodeConfig::getOperatorUri).toList(),
+                secrets.getAuthorityCertificateFile(),
+                secrets.readAdministratorToken(),
+                retryTimeout);
+    }
+
+    /** Sends any request, and returns the body of the response. The caller closes it. */
+    public InputStream openResponse(ApiRequest request) {
+        return transport.openResponse(request);
+    }
+
+    /** Sends any request, and reads the JSON response. */
+    public <T> T send(ApiRequest request, Class<T> responseType) {
+        return readJson(request, responseType);
+    }
+
+    /** Reads one page of any list. */
+    public <T> Page<T> getPage(ApiRequest request, Class<T> itemType, PageRequest page) {
+        return readJson(
+                request.withQuery("cursor", page.cursor()).withQuery("limit", page.limit()), Page.getType(itemType));
+    }
+
+    /** Sends any change, and maps a refusal or the lack of an answer to an outcome. */
+    public OperationResponse sendChange(String idempotencyKey, ApiRequest request) {
+        try {
+            return send(request.withIdempotencyKey(idempotencyKey), OperationResponse.class);
+        } catch (ProblemException e) {
+            Problem problem = e.getProblem();
+            // After a 5xx status the request may have been committed, by this attempt or by an earlier one.
+            if (problem.status() < 500 && problem.status() != ProblemType.REFUSED.getStatusCode()) {
+                throw e;
+            }
+            return OperationResponse.createFailure(
+                    problem.status() < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
+                    idempotencyKey,
+                    problem.detail(),
+                    requireNonNullElse(problem.refusedRegions(), List.of()));
+        }
+    }
+
+    /** Returns whether a node answers that it is ready, within about 3 seconds per node and the retry timeout. */
+    public boolean isReady() {
+        try {
+            send(
+                    ApiRequest.of("GET", "/health/ready").withAttemptTimeout(Duration.ofSeconds(3)),
+                    NodeRoutes.Health.class);
+            return true;
+        } catch (ProblemException e) {
+            return false;
+        }
+    }
+
+    public NodeInfo getNode() {
+        return send(ApiRequest.of("GET", "/v1/node").withAttemptTimeout(Duration.ofSeconds(3)), NodeInfo.class);
+    }
+
+    public EventPreview previewEvent(EventRequest request) {
+        return send(ApiRequest.of("POST", "/v1/event-previews").withJson(request), EventPreview.class);
+    }
+
+    public OperationResponse createEvent(String idempotencyKey, EventRequest request) {
+        return sendChange(idempotencyKey, ApiRequest.of("POST", "/v1/events").withJson(request));
+    }
+
+    public OperationResponse amendEvent(String idempotencyKey, String eventId, AmendRequest request) {
+        return sendChange(
+                idempotencyKey, ApiRequest.of("PATCH", "/v1/events/{}", eventId).withJson(request));
+    }
+
+    public OperationResponse cancelEvent(String idempotencyKey, String eventId, CancelRequest request) {
+        return sendChange(
+                idempotencyKey,
+                ApiRequest.of("POST", "/v1/events/{}/cancel", eventId).withJson(request));
+    }
+
+    public OperationResponse cancelAllEvents(String idempotencyKey, CancelRequest request) {
+        return sendChange(
+                idempotencyKey, ApiRequest.of("POST", "/v1/cancel-all").withJson(request));
+    }
+
+    public EventStatus getEventStatus(String eventId) {
+        return send(ApiRequest.of("GET", "/v1/events/{}", eventId), EventStatus.class);
+    }
+
+    /** Lists events, newest first. */
+    public Page<EventSummary> listEvents(PageRequest page) {
+        return getPage(ApiRequest.of("GET", "/v1/events"), EventSummary.class, page);
+    }
+
+    /** Streams the devices that one round added and released. */
+    public void readRoundDevices(String eventId, String region, int round, RoundDeviceConsumer consumer)
+            throws IOException {
+        var request = ApiRequest.of("GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round);
+        try (var reader = CsvReader.open(openResponse(request), request.target(), List.of("device_id", "change"))) {
+            CsvReader.Column deviceId = reader.getColumn("device_id");
+            CsvReader.Column change = reader.getColumn("change");
+            while (reader.nextRow()) {
+                consumer.acceptDevice(deviceId.getText(), change.getText().equals("added"));
+            }
+        }
+    }
+
+    /** Imports a device file, and returns the last report. {@code progressListener} gets the earlier ones. */
+    public ImportReport importDevices(Path file, boolean isDryRun, Consumer<ImportReport> progressListener)
+            throws IOException {
+        ApiRequest request = ApiRequest.of("POST", "/v1/devices")
+                .withQuery("file_name", file.getFileName())
+                .withQuery("dry_run", isDryRun)
+                .withFile(Route.CSV, file);
+        try (MappingIterator<ImportReport> reports =
+                READER.forType(ImportReport.class).readValues(openResponse(request))) {
+            while (reports.hasNextValue()) {
+                ImportReport report = reports.nextValue();
+                if (report.outcome() != null) {
+                    return report;
+                }
+                progressListener.accept(report);
+            }
+        } catch (IOException e) {
+            throw ProblemType.OUTCOME_UNKNOWN.createException(
+                    "The connection failed during the import (" + e + "); import the same file again");
+        }
+        throw new IOException("The response to the import of " + file + " has no outcome");
+    }
+
+    /** Writes the credentials file of {@code deviceIds}, or of every device if the list is empty. */
+    public void exportCredentials(List<String> deviceIds, OutputStream output) throws IOException {
+        ApiRequest request = ApiRequest.of("POST", "/v1/credential-exports")
+                .withJson(new CredentialsRequest(null, deviceIds.isEmpty() ? null : deviceIds));
+        try (InputStream body = openResponse(request)) {
+            body.transferTo(output);
+        }
+    }
+
+    /** Adds an exemption or an opt-out. */
+    public OperationResponse addExemption(String idempotencyKey, ExemptionRequest request) {
+        return sendChange(
+                idempotencyKey, ApiRequest.of("POST", "/v1/exemptions").withJson(request));
+    }
+
+    public OperationResponse removeExemption(String idempotencyKey, String exemptionId) {
+        return sendChange(idempotencyKey, ApiRequest.of("DELETE", "/v1/exemptions/{}", exemptionId));
+    }
+
+    public OperationResponse moveDevices(String idempotencyKey, MoveRequest request) {
+        return sendChange(
+                idempotencyKey, ApiRequest.of("POST", "/v1/device-moves").withJson(request));
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals") // The callers tie T to responseType.
+    private <T> T readJson(ApiRequest request, Type responseType) {
+        try (InputStream body = openResponse(request)) {
+            return READER.forType(Mappers.JSON.constructType(responseType)).readValue(body);
+        } catch (IOException e) {
+            throw ProblemType.OUTCOME_UNKNOWN.createException(
+                    "Cannot read the response to %s %s: %s".formatted(request.method(), request.target(), e));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.gridshed.api.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One region's live state of an event.
+ *
+ * @param isCancelledLocally whether an operator cancelled it at the region's own API
+ * @param measuredMw the shed against the control group; absent while it is unknown
+ * @param marginMw the half-width of the 95% confidence interval of {@code measuredMw}
+ * @param capacityMw the most that the region could deliver now
+ * @param selectedCount devices that any round has added
+ * @param assignedCount devices whose desired state is a curtailment of this event now
+ * @param confirmedCount assigned devices that have confirmed that state
+ * @param optedOutCount selected devices that have since opted out or become exempt
+ */
+public record RegionEventStatus(
+        String region,
+        EventState state,
+        boolean isCancelledLocally,
+        long revision,
+        double shareMw,
+        @Nullable Double measuredMw,
+        @Nullable Double marginMw,
+        @Nullable Double capacityMw,
+        long candidateCount,
+        long selectedCount,
+        long assignedCount,
+        long confirmedCount,
+        long optedOutCount,
+        List<RoundStatus> rounds) {}

@@ -1,0 +1,79 @@
+package io.gridshed.cli.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.DataDirectoryOption;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Which nodes to call and as whom, as a picocli mixin. */
+public final class ConnectionOptions {
+    @Mixin
+    private DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+    @Option(
+            names = "--site",
+            paramLabel = "SITE",
+            description = "Call this region's own API instead of the center, for example while it is cut off.")
+    private String site = ClusterConfig.CENTER;
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            defaultValue = "${env:GRIDSHED_URL}",
+            description = "Node addresses (default: GRIDSHED_URL, or the site's nodes in cluster.yaml).")
+    private @Nullable List<URI> urls;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:GRIDSHED_CA_FILE}",
+            description = "The cluster's CA certificate (default: GRIDSHED_CA_FILE, or secrets/ca.pem).")
+    private @Nullable Path authorityFile;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:GRIDSHED_TOKEN_FILE}",
+            description = "A file with a bearer token (default: GRIDSHED_TOKEN_FILE, or secrets/admin.token).")
+    private @Nullable Path tokenFile;
+
+    public OperatorClient connect() {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterSecrets secrets = directory.getSecrets();
+        return new OperatorClient(
+                getNodes(directory),
+                requireNonNullElse(authorityFile, secrets.getAuthorityCertificateFile()),
+                KeyFiles.readText(requireNonNullElse(tokenFile, secrets.getAdministratorTokenFile())),
+                OperatorClient.DEFAULT_RETRY_TIMEOUT);
+    }
+
+    private List<URI> getNodes(ClusterDirectory directory) {
+        if (urls != null) {
+            Checks.checkInput(
+                    site.equals(ClusterConfig.CENTER), "--site cannot be combined with --url or GRIDSHED_URL");
+            urls.forEach(url -> Checks.checkInput(
+                    "https".equals(url.getScheme()) && url.getHost() != null,
+                    "--url=" + url + " must have the form https://HOST:PORT"));
+            return urls;
+        }
+        ClusterConfig config = directory.readConfig();
+        Checks.checkInput(
+                config.getSiteNames().contains(site), "--site=" + site + " must be one of " + config.getSiteNames());
+        return config.getSiteNodes(site).stream()
+                .map(NodeConfig::getOperatorUri)
+                .toList();
+    }
+}

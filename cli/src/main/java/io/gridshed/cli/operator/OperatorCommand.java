@@ -1,0 +1,65 @@
+package io.gridshed.cli.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that calls the operator API. It has the connection options and {@code --json}, and reports problems. */
+public abstract class OperatorCommand implements Callable<Integer> {
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(names = "--json", description = "Print the API's JSON instead of text.")
+    private boolean isJson;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    /** Runs the command, and returns its {@link ExitStatus}. */
+    protected abstract int runCommand(OperatorClient client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        try (OperatorClient client = connection.connect()) {
+            return runCommand(client);
+        } catch (ProblemException e) {
+            getErr().println("gridshed: " + e.getMessage());
+            return switch (e.getProblem().status()) {
+                case 400, 404, 413, 422 -> ExitStatus.INVALID_INPUT;
+                case 503, 504 -> ExitStatus.PENDING;
+                default -> ExitStatus.FAILURE;
+            };
+        } finally {
+            getOut().flush();
+        }
+    }
+
+    /** Prints {@code value} as JSON if {@code --json} is set, and else runs {@code textPrinter}. */
+    protected final void printResult(Object value, Consumer<PrintWriter> textPrinter) throws IOException {
+        if (isJson) {
+            getOut().println(Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value));
+        } else {
+            textPrinter.accept(getOut());
+        }
+    }
+
+    protected final PrintWriter getOut() {
+        return requireNonNull(spec).commandLine().getOut();
+    }
+
+    protected final PrintWriter getErr() {
+        return requireNonNull(spec).commandLine().getErr();
+    }
+}
