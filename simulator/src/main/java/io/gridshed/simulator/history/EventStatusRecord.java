@@ -1,0 +1,9 @@
+package io.gridshed.simulator.history;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** The shed that the operator API reported for an event at one poll. */
+public record EventStatusRecord(
+        @JsonProperty("time_us") long timeMicros,
+        String eventId,
+        @JsonProperty("reported_shed_mw") double reportedShedMegawatts) {}

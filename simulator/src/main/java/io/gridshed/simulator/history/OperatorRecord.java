@@ -1,0 +1,63 @@
+package io.gridshed.simulator.history;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of an operator request. Retries and replays share {@code requestId}.
+ *
+ * @param action the timeline's name, such as {@code submit_event}; a replay carries the original's action
+ * @param atSeconds the {@code at_s} of the timeline step that sent the request
+ * @param receivedMicros when the response arrived or the client gave up
+ * @param scope as in the timeline: "all", or an object with {@code region} or {@code feeder}
+ * @param eventRevision the revision in the response
+ * @param startMicros the event's start in the response
+ * @param endMicros the event's end in the response; for a cancel, the cancel time in the response
+ * @param destinationRegion set by {@code move_devices}
+ */
+public record OperatorRecord(
+        String requestId,
+        String action,
+        @JsonProperty("at_s") @Nullable Double atSeconds,
+        @Nullable String eventId,
+        @JsonProperty("sent_us") long sentMicros,
+        @JsonProperty("received_us") long receivedMicros,
+        Outcome outcome,
+        List<String> effectiveRegions,
+        List<String> refusedRegions,
+        List<String> deviceIds,
+        @Nullable JsonNode scope,
+        @JsonProperty("hard_end_us") @Nullable Long hardEndMicros,
+        @Nullable Long eventRevision,
+        @JsonProperty("target_mw") @Nullable Double targetMegawatts,
+        @JsonProperty("start_us") @Nullable Long startMicros,
+        @JsonProperty("end_us") @Nullable Long endMicros,
+        @Nullable String destinationRegion) {
+    public static final String SUBMIT_EVENT = "submit_event";
+    public static final String AMEND_EVENT = "amend_event";
+    public static final String CANCEL_EVENT = "cancel_event";
+    public static final String SET_EXEMPTION = "set_exemption";
+    public static final String MOVE_DEVICES = "move_devices";
+    public static final String REQUEST_RESULTS = "request_results";
+
+    public OperatorRecord {
+        effectiveRegions = requireNonNullElse(effectiveRegions, List.of());
+        refusedRegions = requireNonNullElse(refusedRegions, List.of());
+        deviceIds = requireNonNullElse(deviceIds, List.of());
+    }
+
+    public enum Outcome {
+        @JsonProperty("acknowledged")
+        ACKNOWLEDGED,
+        @JsonProperty("pending")
+        PENDING,
+        @JsonProperty("refused")
+        REFUSED,
+        @JsonProperty("unknown")
+        UNKNOWN
+    }
+}

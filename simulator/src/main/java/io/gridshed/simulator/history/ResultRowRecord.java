@@ -1,0 +1,19 @@
+package io.gridshed.simulator.history;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's row of a regional result version.
+ *
+ * @param actualWattHours the metered energy that the row counts in the event's window
+ * @param readingCount the readings that the row counts in the event's window
+ */
+public record ResultRowRecord(
+        String eventId,
+        String region,
+        int version,
+        String deviceId,
+        @JsonProperty("shed_wh") @Nullable Double shedWattHours,
+        @JsonProperty("actual_wh") @Nullable Long actualWattHours,
+        @Nullable Integer readingCount) {}

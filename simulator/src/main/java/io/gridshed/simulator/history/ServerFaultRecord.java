@@ -1,0 +1,26 @@
+package io.gridshed.simulator.history;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server fault, a partition, or the end of one. A flapping link has one record per transition.
+ *
+ * @param startedMicros when the injection began
+ * @param completedMicros when it was fully in effect
+ * @param action the timeline's name, such as {@code cut_server_power} or {@code heal_link}
+ * @param servers the affected nodes; for a link, its {@code from} side
+ * @param peers the {@code to} side of a link; otherwise empty
+ * @param detail the step's {@code direction}, {@code disk} or {@code offset_s}
+ */
+public record ServerFaultRecord(
+        @JsonProperty("started_us") long startedMicros,
+        @JsonProperty("completed_us") long completedMicros,
+        String action,
+        List<Server> servers,
+        List<Server> peers,
+        @Nullable String detail) {
+    /** @param site a region's name, or {@code center} */
+    public record Server(String nodeId, String site) {}
+}
