@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 public final class ReferenceClock {
     @SuppressWarnings("TimeInStaticInitializer") // Any pair of simultaneous readings serves as the origin.
     private static final long ORIGIN_MICROS = toMicros(Instant.now());
+
     private static final long ORIGIN_NANOS = System.nanoTime();
 
     private ReferenceClock() {}
