@@ -1,9 +1,7 @@
 package io.gridshed.protocol.message;
 
 /**
- * A device's answer to a pushed command.
- *
- * @param appliedSequenceNumber the highest sequence number that the device has stored durably; it is below the pushed
- *     one if the device discarded the command, in which case the device syncs
+ * A device's answer to a pushed command, sent after it has acted. If the applied sequence number is below the pushed
+ * one, the device discarded the command: it has opted out, or it cannot bound the command's age and will sync.
  */
-public record Confirmation(SequenceNumber appliedSequenceNumber) {}
+public record Confirmation(DeviceStatus status) {}

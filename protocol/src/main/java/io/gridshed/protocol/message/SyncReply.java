@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's answer to a {@link SyncRequest}. */
 public sealed interface SyncReply {
+    KeepaliveAck KEEPALIVE_ACK = new KeepaliveAck();
+
     /**
      * The device's state as of a read barrier that started after the request arrived.
      *
@@ -19,6 +21,9 @@ public sealed interface SyncReply {
             Limits.checkTime("regionTimeMillis", regionTimeMillis);
         }
     }
+
+    /** Answers a standby sync only. It says nothing about the desired state, so it needs no read barrier. */
+    record KeepaliveAck() implements SyncReply {}
 
     /** The device belongs to another region, whose nodes these are. */
     record Redirect(NodeList nodeList) implements SyncReply {}

@@ -3,16 +3,25 @@ package io.gridshed.protocol.message;
 /**
  * A device's request for its desired state and the region time. It is also the keepalive of a session.
  *
- * @param isPrimary whether the receiving node is the device's primary, which pushes at once, or a standby
+ * @param isPrimary whether the receiving node is the device's primary, which pushes at once, or a standby, which pushes
+ *     after a delay and may answer with {@link SyncReply.KeepaliveAck}
  * @param roundTripMillis the device's smoothed round-trip time, for the node's retransmission timeout; 0 if unknown
  * @param bufferedReadingCount the number of unacknowledged readings
  * @param nodeListVersion {@link NodeList#getVersion()} of the list that the device holds
+ * @param probeDelayMillis if positive, asks the node to push the desired state once after this delay, confirmed or not,
+ *     so that the device learns whether its router keeps an idle mapping that long; a node may ignore it
  */
 public record SyncRequest(
-        DeviceStatus status, boolean isPrimary, int roundTripMillis, int bufferedReadingCount, int nodeListVersion) {
+        DeviceStatus status,
+        boolean isPrimary,
+        int roundTripMillis,
+        int bufferedReadingCount,
+        int nodeListVersion,
+        int probeDelayMillis) {
 
     public SyncRequest {
         Limits.checkRange("roundTripMillis", roundTripMillis, 0, Limits.MAX_DELAY_MILLIS);
         Limits.checkRange("bufferedReadingCount", bufferedReadingCount, 0, Integer.MAX_VALUE);
+        Limits.checkRange("probeDelayMillis", probeDelayMillis, 0, Limits.MAX_DELAY_MILLIS);
     }
 }

@@ -5,4 +5,9 @@ public final class MalformedMessageException extends RuntimeException {
     public MalformedMessageException(String message) {
         super(message, null, false, false);
     }
+
+    /** Reports a received value that a message's constructor refused. */
+    public MalformedMessageException(IllegalArgumentException cause) {
+        super(cause.getMessage(), cause, false, false);
+    }
 }

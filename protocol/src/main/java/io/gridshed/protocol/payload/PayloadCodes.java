@@ -1,0 +1,22 @@
+package io.gridshed.protocol.payload;
+
+/** The tags and flag bits of the binary payloads. */
+final class PayloadCodes {
+    static final int ACTION_RELEASE = 0;
+    static final int ACTION_SETPOINT_OFFSET = 1;
+    static final int ACTION_CYCLING = 2;
+    static final int ACTION_WATER_HEATER_SHED = 3;
+    static final int ACTION_BATTERY_DISCHARGE = 4;
+    static final int ACTION_CHARGING_LIMIT = 5;
+
+    static final int REPLY_CURRENT = 0;
+    static final int REPLY_KEEPALIVE_ACK = 1;
+    static final int REPLY_REDIRECT = 2;
+    static final int REPLY_UNAVAILABLE = 3;
+
+    static final int CURTAILING_FLAG = 1;
+    static final int OPTED_OUT_FLAG = 2;
+    static final int PRIMARY_FLAG = 1;
+
+    private PayloadCodes() {}
+}

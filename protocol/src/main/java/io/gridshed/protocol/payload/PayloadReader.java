@@ -1,0 +1,147 @@
+package io.gridshed.protocol.payload;
+
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.Limits;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.wire.ByteReader;
+import io.gridshed.protocol.wire.MalformedMessageException;
+
+/**
+ * Decodes the payloads of the CoAP binding. Invalid bytes throw {@link MalformedMessageException}. Unknown flag bits and
+ * bytes after the last field are ignored, so that a later version can add fields.
+ */
+public final class PayloadReader {
+    private PayloadReader() {}
+
+    public static Command readCommand(ByteReader input) {
+        try {
+            var state = new DesiredState(
+                    readSequenceNumber(input),
+                    input.readString("eventId length", Limits.MAX_IDENTIFIER_LENGTH),
+                    readInt(input, "eventRevision"),
+                    readAction(input),
+                    readComfortLimit(input),
+                    readTime(input, "notBeforeMillis"),
+                    readTime(input, "expiresAtMillis"));
+            return new Command(state, readTime(input, "deliverByMillis"));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException(e);
+        }
+    }
+
+    public static DeviceStatus readDeviceStatus(ByteReader input) {
+        SequenceNumber applied = readSequenceNumber(input);
+        int flags = input.readByte();
+        return new DeviceStatus(
+                applied,
+                (flags & PayloadCodes.CURTAILING_FLAG) != 0,
+                (flags & PayloadCodes.OPTED_OUT_FLAG) != 0,
+                readInt(input, "optOutCounter"),
+                input.readSignedLong(),
+                readTime(input, "uptimeMillis"),
+                input.readSignedInt("powerWatts"));
+    }
+
+    public static SyncRequest readSyncRequest(ByteReader input) {
+        return new SyncRequest(
+                readDeviceStatus(input),
+                (input.readByte() & PayloadCodes.PRIMARY_FLAG) != 0,
+                readDelay(input, "roundTripMillis"),
+                readInt(input, "bufferedReadingCount"),
+                (int) input.readBigEndian(Integer.BYTES),
+                readDelay(input, "probeDelayMillis"));
+    }
+
+    public static SyncReply readSyncReply(ByteReader input) {
+        int kind = input.readByte();
+        try {
+            return switch (kind) {
+                case PayloadCodes.REPLY_CURRENT -> readCurrentReply(input);
+                case PayloadCodes.REPLY_KEEPALIVE_ACK -> SyncReply.KEEPALIVE_ACK;
+                case PayloadCodes.REPLY_REDIRECT -> new SyncReply.Redirect(NodeList.parse(readNodeListText(input)));
+                case PayloadCodes.REPLY_UNAVAILABLE -> new SyncReply.Unavailable(readDelay(input, "retryAfterMillis"));
+                default -> throw new MalformedMessageException("sync reply kind=" + kind + " is unknown");
+            };
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException(e);
+        }
+    }
+
+    public static UploadReply readUploadReply(ByteReader input) {
+        try {
+            return new UploadReply(
+                    readTime(input, "firstIntervalStartMillis"),
+                    readInt(input, "storedCount"),
+                    readUploadCredit(input));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException(e);
+        }
+    }
+
+    private static SyncReply readCurrentReply(ByteReader input) {
+        long regionTimeMillis = readTime(input, "regionTimeMillis");
+        Command command = readCommand(input);
+        UploadCredit credit = readUploadCredit(input);
+        String nodes = readNodeListText(input);
+        return new SyncReply.Current(regionTimeMillis, command, credit, nodes.isEmpty() ? null : NodeList.parse(nodes));
+    }
+
+    private static String readNodeListText(ByteReader input) {
+        return input.readString("nodeList length", NodeList.MAX_TEXT_LENGTH);
+    }
+
+    private static UploadCredit readUploadCredit(ByteReader input) {
+        return new UploadCredit(readInt(input, "readingCount"), readDelay(input, "delayMillis"));
+    }
+
+    private static SequenceNumber readSequenceNumber(ByteReader input) {
+        return new SequenceNumber(input.readLong("epoch", Long.MAX_VALUE), input.readLong("index", Long.MAX_VALUE));
+    }
+
+    private static ComfortLimit readComfortLimit(ByteReader input) {
+        int minimumTenths = readInt(input, "minimumTenths");
+        int maximumTenths = readInt(input, "maximumTenths");
+        return minimumTenths == 0 && maximumTenths == 0
+                ? ComfortLimit.APPLIANCE_DEFAULT
+                : new ComfortLimit(minimumTenths, maximumTenths);
+    }
+
+    private static Action readAction(ByteReader input) {
+        int code = input.readByte();
+        return switch (code) {
+            case PayloadCodes.ACTION_RELEASE -> {
+                long releaseAtMillis = readTime(input, "releaseAtMillis");
+                yield releaseAtMillis == 0 ? Action.RELEASE : new Action.Release(releaseAtMillis);
+            }
+            case PayloadCodes.ACTION_SETPOINT_OFFSET ->
+                new Action.SetpointOffset(readInt(input, "offsetTenthsCelsius"));
+            case PayloadCodes.ACTION_CYCLING ->
+                new Action.Cycling(readInt(input, "offPercent"), readInt(input, "periodSeconds"));
+            case PayloadCodes.ACTION_WATER_HEATER_SHED -> new Action.WaterHeaterShed();
+            case PayloadCodes.ACTION_BATTERY_DISCHARGE -> new Action.BatteryDischarge(readInt(input, "powerWatts"));
+            case PayloadCodes.ACTION_CHARGING_LIMIT -> new Action.ChargingLimit(readInt(input, "limitWatts"));
+            default -> throw new MalformedMessageException("action code=" + code + " is unknown");
+        };
+    }
+
+    private static int readInt(ByteReader input, String name) {
+        return input.readInt(name, Integer.MAX_VALUE);
+    }
+
+    private static int readDelay(ByteReader input, String name) {
+        return input.readInt(name, Limits.MAX_DELAY_MILLIS);
+    }
+
+    private static long readTime(ByteReader input, String name) {
+        return input.readLong(name, Limits.MAX_TIME_MILLIS);
+    }
+}

@@ -1,0 +1,5 @@
+/** The binary encoding of device messages. */
+@NullMarked
+package io.gridshed.protocol.payload;
+
+import org.jspecify.annotations.NullMarked;

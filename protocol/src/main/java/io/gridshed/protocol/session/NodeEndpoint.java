@@ -1,0 +1,182 @@
+package io.gridshed.protocol.session;
+
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.coap.CoapMessage;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.Confirmation;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.oscore.OscoreContext;
+import io.gridshed.protocol.oscore.OscoreOption;
+import io.gridshed.protocol.oscore.ReplayWindow;
+import io.gridshed.protocol.payload.PayloadReader;
+import io.gridshed.protocol.payload.PayloadWriter;
+import io.gridshed.protocol.session.FromDevice.Rejection;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.protocol.wire.MalformedMessageException;
+import java.util.function.BiConsumer;
+
+/**
+ * The node's side of the device port, for the devices of one {@link SessionTable} and on that table's thread. Each
+ * {@code write} method replaces the content of {@code output}, whose capacity is at least {@link
+ * Coap#MAX_DATAGRAM_LENGTH}, with one datagram.
+ */
+public final class NodeEndpoint {
+    /** The result of {@link #writePush} for a device without a session. */
+    public static final int NO_SESSION = -1;
+
+    private final SessionTable sessions;
+    private final NodeCodec codec;
+
+    public NodeEndpoint(ProcessSecret secret, SessionTable sessions, DeviceKeySource keys) {
+        this.sessions = sessions;
+        this.codec = new NodeCodec(secret, keys);
+    }
+
+    /** Answers the hello of a known device. It changes no state, and the answer is not longer than the hello. */
+    public void writeChallenge(DatagramHeader hello, int deviceIndex, int slot, ByteWriter output) {
+        int serverNonce = sessions.getServerNonce(slot) + 1;
+        if (serverNonce > Challenge.MAX_SERVER_NONCE) {
+            writeRejection(hello, output);
+            return;
+        }
+        NodeCodec.writeUnprotectedReply(output, hello.message, Coap.CODE_CHANGED);
+        output.writeByte(Coap.PAYLOAD_MARKER);
+        new Challenge(deviceIndex, serverNonce, codec.computeTag(deviceIndex, serverNonce)).write(output);
+    }
+
+    /**
+     * Answers the hello of an unknown device with 4.04, or a request without a usable session with 4.01, on either
+     * port. The answer is shorter than the request.
+     */
+    public static void writeRejection(DatagramHeader header, ByteWriter output) {
+        int code = header.getKind() == DatagramHeader.Kind.HELLO ? Coap.CODE_NOT_FOUND : Coap.CODE_UNAUTHORIZED;
+        NodeCodec.writeUnprotectedReply(output, header.message, code);
+    }
+
+    /**
+     * Verifies a request or response, and installs the session that a request opens. The table changes only for an
+     * authentic datagram that is not a replay.
+     *
+     * @param slot the slot of the device at {@link DatagramHeader#getDeviceIndex()}
+     */
+    public FromDevice verifyDatagram(DatagramHeader header, int slot) {
+        try {
+            return switch (header.getKind()) {
+                case REQUEST -> verifyRequest(header, slot);
+                case RESPONSE -> verifyResponse(header, slot);
+                case HELLO, INVALID -> Rejection.MALFORMED;
+            };
+        } catch (MalformedMessageException e) {
+            return Rejection.MALFORMED;
+        }
+    }
+
+    private FromDevice verifyRequest(DatagramHeader header, int slot) {
+        long partialIv = header.option.getPartialIv();
+        byte[] kidContext = header.option.copyKidContext();
+        IdContext idContext = kidContext == null ? null : IdContext.parse(kidContext);
+        int lastServerNonce = sessions.getServerNonce(slot);
+        int serverNonce = idContext == null ? lastServerNonce : idContext.serverNonce();
+        OscoreContext context = null;
+        if (idContext != null && serverNonce > lastServerNonce) {
+            context = codec.deriveContext(header.getDeviceIndex(), idContext, SessionFormat.SESSION_SALT);
+        } else if (serverNonce == lastServerNonce && sessions.hasSession(slot)) {
+            context = sessions.loadContext(slot, header.getDeviceIndex());
+        }
+        if (context == null || partialIv > ReplayWindow.MAX_PARTIAL_IV) {
+            return Rejection.NO_SESSION;
+        }
+        // Verification precedes the replay check, so that a device with other keys is told to repeat the handshake.
+        CoapMessage inner = codec.cipher.verifyRequest(context, partialIv, header.message);
+        if (inner == null) {
+            return Rejection.NO_SESSION;
+        }
+        if (serverNonce > lastServerNonce) {
+            sessions.installSession(slot, serverNonce, context);
+        }
+        long window = sessions.getRequestWindow(slot);
+        if (!ReplayWindow.isFresh(window, partialIv)) {
+            return Rejection.REPLAY;
+        }
+        sessions.setRequestWindow(slot, ReplayWindow.markReceived(window, partialIv));
+        if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.SYNC_PATH)) {
+            return new FromDevice.Sync(
+                    header.createHandle(serverNonce),
+                    PayloadReader.readSyncRequest(inner.openPayload()),
+                    ReplayWindow.isHighest(window, partialIv));
+        }
+        if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)) {
+            return new FromDevice.Upload(header.createHandle(serverNonce), ReadingChunk.parse(inner.openPayload()));
+        }
+        return Rejection.MALFORMED;
+    }
+
+    private FromDevice verifyResponse(DatagramHeader header, int slot) {
+        if (!sessions.hasSession(slot)) {
+            return Rejection.UNAUTHENTIC;
+        }
+        int pushNumber = (int) header.message.getToken() & SessionFormat.TOKEN_COUNTER_MASK;
+        long window = sessions.getConfirmationWindow(slot);
+        if (!ReplayWindow.isFresh(window, pushNumber)) {
+            return Rejection.REPLAY;
+        }
+        OscoreContext context = sessions.loadContext(slot, header.getDeviceIndex());
+        CoapMessage inner =
+                codec.cipher.verifyResponse(context, pushNumber, header.option.getPartialIv(), header.message);
+        if (inner == null) {
+            return Rejection.UNAUTHENTIC;
+        }
+        sessions.setConfirmationWindow(slot, ReplayWindow.markReceived(window, pushNumber));
+        return inner.getCode() == Coap.CODE_CHANGED
+                ? new FromDevice.PushResponse(
+                        pushNumber, new Confirmation(PayloadReader.readDeviceStatus(inner.openPayload())))
+                : Rejection.MALFORMED;
+    }
+
+    /** Writes a push and returns its number, which increases within a session, or {@link #NO_SESSION}. */
+    public int writePush(int deviceIndex, int slot, Command command, ByteWriter output) {
+        if (!sessions.hasSession(slot)) {
+            return NO_SESSION;
+        }
+        OscoreContext context = sessions.loadContext(slot, deviceIndex);
+        int partialIv = sessions.takePartialIv(slot);
+        Coap.writeHeader(
+                output.clear(),
+                Coap.TYPE_NON_CONFIRMABLE,
+                Coap.CODE_POST,
+                NodeCodec.selectMessageId(context, partialIv),
+                (long) deviceIndex << SessionFormat.TOKEN_COUNTER_BITS | partialIv,
+                SessionFormat.PUSH_TOKEN_LENGTH);
+        OscoreOption.write(output, 0, partialIv, context.senderId(), null);
+        int plaintextOffset = output.getLength();
+        Coap.writePathAndMarker(output.writeByte(Coap.CODE_PUT), SessionFormat.DESIRED_PATH);
+        PayloadWriter.writeCommand(output, command);
+        codec.cipher.protectRequest(context, partialIv, output, plaintextOffset);
+        return partialIv;
+    }
+
+    /** Writes the reply, or returns false if the request's session has ended. */
+    public boolean writeSyncReply(RequestHandle handle, int slot, SyncReply reply, ByteWriter output) {
+        return writeReply(handle, slot, reply, PayloadWriter::writeSyncReply, output);
+    }
+
+    /** Writes the reply, or returns false if the request's session has ended. */
+    public boolean writeUploadReply(RequestHandle handle, int slot, UploadReply reply, ByteWriter output) {
+        return writeReply(handle, slot, reply, PayloadWriter::writeUploadReply, output);
+    }
+
+    private <T> boolean writeReply(
+            RequestHandle handle, int slot, T reply, BiConsumer<ByteWriter, T> payloadWriter, ByteWriter output) {
+        if (!sessions.hasSession(slot) || sessions.getServerNonce(slot) != handle.serverNonce()) {
+            return false;
+        }
+        OscoreContext context = sessions.loadContext(slot, handle.deviceIndex());
+        int partialIv = sessions.takePartialIv(slot);
+        int plaintextOffset = NodeCodec.beginReply(output, handle, context, partialIv);
+        payloadWriter.accept(output, reply);
+        codec.cipher.protectResponse(context, handle.partialIv(), partialIv, output, plaintextOffset);
+        return true;
+    }
+}

@@ -1,0 +1,48 @@
+package io.gridshed.protocol.session;
+
+import io.gridshed.protocol.oscore.OscoreId;
+import java.nio.charset.StandardCharsets;
+
+/** The paths, identifiers and token layouts on which devices and nodes agree. */
+final class SessionFormat {
+    static final int PROTOCOL_VERSION = 1;
+
+    static final byte[] HELLO_PATH = encodeAscii("hello");
+    static final byte[] SYNC_PATH = encodeAscii("sync");
+    static final byte[] READINGS_PATH = encodeAscii("readings");
+    static final byte[] DESIRED_PATH = encodeAscii("desired");
+
+    static final byte[] SESSION_SALT = new byte[0];
+    static final byte[] BACKLOG_SALT = encodeAscii("backlog");
+
+    /** A hello payload is padded to this length, so that the challenge is not longer than the hello. */
+    static final int MIN_HELLO_PAYLOAD_LENGTH = 16;
+
+    /** The device's Sender ID is its device index. The two Sender IDs differ in length, and so are never equal. */
+    static final int DEVICE_SENDER_ID_LENGTH = 4;
+
+    /** The node's Sender ID is chosen by the device. */
+    static final int NODE_SENDER_ID_LENGTH = 5;
+
+    /** A token is the requester's name for the session, followed by a counter of this length. */
+    static final int TOKEN_COUNTER_LENGTH = 3;
+
+    static final int TOKEN_COUNTER_BITS = TOKEN_COUNTER_LENGTH * 8;
+    static final int TOKEN_COUNTER_MASK = (1 << TOKEN_COUNTER_BITS) - 1;
+    static final int PUSH_TOKEN_LENGTH = DEVICE_SENDER_ID_LENGTH + TOKEN_COUNTER_LENGTH;
+    static final int DEVICE_TOKEN_LENGTH = NODE_SENDER_ID_LENGTH + TOKEN_COUNTER_LENGTH;
+
+    private SessionFormat() {}
+
+    static long packDeviceSenderId(int deviceIndex) {
+        return OscoreId.pack(deviceIndex, DEVICE_SENDER_ID_LENGTH);
+    }
+
+    static long packNodeSenderId(long value) {
+        return OscoreId.pack(value, NODE_SENDER_ID_LENGTH);
+    }
+
+    private static byte[] encodeAscii(String text) {
+        return text.getBytes(StandardCharsets.US_ASCII);
+    }
+}
