@@ -1,0 +1,87 @@
+package io.gridshed.simulator.fleet.link;
+
+import io.gridshed.simulator.fleet.settings.Distribution;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
+import io.gridshed.simulator.random.RandomStream;
+
+/**
+ * Decides what the access link of one home does to each datagram. Not thread-safe.
+ *
+ * <p>Loss follows a two-state Markov chain per direction, with the configured long-run rate and mean burst length.
+ */
+public final class HomeLink {
+    /** The result for a datagram that never arrives. */
+    public static final long DROPPED = -1;
+
+    private static final int IP_AND_UDP_HEADER_BYTES = 28;
+    /** The router's uplink buffer, as the time that it takes to drain. */
+    private static final long MAX_UPLINK_QUEUE_MICROS = 2_000_000;
+
+    private final LinkClass linkClass;
+    private final RandomStream random;
+    private final float lossAfterDelivery;
+    private final float lossAfterLoss;
+    private final int mappingTimeoutMillis;
+    private boolean wasUplinkLoss;
+    private boolean wasDownlinkLoss;
+    private long uplinkIdleMicros;
+
+    public HomeLink(long seed, int home, NetworkSettings settings, LinkClass linkClass) {
+        this.linkClass = linkClass;
+        random = new RandomStream(seed, home, "link");
+        double loss = linkClass.loss();
+        // Independent losses already have bursts of mean length 1 / (1 - loss), so that is the lower limit.
+        lossAfterLoss = (float) Math.max(loss, 1 - 1 / settings.lossBurstLengthMean());
+        lossAfterDelivery = loss == 1 ? 1 : (float) (loss * (1 - lossAfterLoss) / (1 - loss));
+        Distribution timeout = settings.idleMappingTimeoutSeconds();
+        mappingTimeoutMillis = timeout == null ? Integer.MAX_VALUE : (int) (1000 * timeout.drawValue(random));
+    }
+
+    /** Returns how long the router lets a node's datagrams through after the device last sent to that node. */
+    public int getMappingTimeoutMillis() {
+        return mappingTimeoutMillis;
+    }
+
+    /** Queues a datagram for the uplink. Returns when its last bit has been sent, or {@link #DROPPED}. */
+    public long enqueueUplink(long nowMicros, int payloadLength) {
+        double kilobitsPerSecond = linkClass.uplinkKilobitsPerSecond();
+        if (kilobitsPerSecond == 0) {
+            return nowMicros;
+        }
+        if (uplinkIdleMicros - nowMicros > MAX_UPLINK_QUEUE_MICROS) {
+            return DROPPED;
+        }
+        long transmissionMicros = (long) ((payloadLength + IP_AND_UDP_HEADER_BYTES) * 8000 / kilobitsPerSecond);
+        uplinkIdleMicros = Math.max(uplinkIdleMicros, nowMicros) + transmissionMicros;
+        return uplinkIdleMicros;
+    }
+
+    /** Returns how many copies of a datagram toward a server arrive: 0, 1 or 2. */
+    public int drawUplinkCopyCount() {
+        wasUplinkLoss = drawLoss(wasUplinkLoss);
+        return drawCopyCount(wasUplinkLoss);
+    }
+
+    /** Returns how many copies of a datagram toward the device arrive: 0, 1 or 2. */
+    public int drawDownlinkCopyCount() {
+        wasDownlinkLoss = drawLoss(wasDownlinkLoss);
+        return drawCopyCount(wasDownlinkLoss);
+    }
+
+    /** Returns a one-way delay. Delays are independent, so datagrams are reordered. */
+    public long drawDelayMicros() {
+        return (long) (1000 * linkClass.delayMillis().drawValue(random));
+    }
+
+    private boolean drawLoss(boolean wasLoss) {
+        return random.nextDouble() < (wasLoss ? lossAfterLoss : lossAfterDelivery);
+    }
+
+    private int drawCopyCount(boolean isLost) {
+        if (isLost) {
+            return 0;
+        }
+        return random.nextDouble() < linkClass.duplication() ? 2 : 1;
+    }
+}

@@ -1,0 +1,81 @@
+package io.gridshed.simulator.history;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.api.csv.CsvWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one CSV file of the history. One thread adds rows; a background thread formats and compresses them. When
+ * the queue between them is full, {@link #addRow} blocks, so no row is ever dropped.
+ */
+public final class TableWriter<T> implements Closeable {
+    private static final int BATCH_ROW_COUNT = 2048;
+    private static final int QUEUE_BATCH_COUNT = 1024;
+
+    private final Path file;
+    private final BlockingQueue<List<T>> batches = new ArrayBlockingQueue<>(QUEUE_BATCH_COUNT);
+    private final Thread thread;
+    private List<T> batch = new ArrayList<>(BATCH_ROW_COUNT);
+    private volatile @Nullable Exception failure;
+
+    TableWriter(Path file, HistoryTable<T> table) throws IOException {
+        this.file = file;
+        OutputStream output = HistoryStreams.createFile(file);
+        thread = Thread.ofPlatform()
+                .name("history-" + table.getBaseName())
+                .daemon()
+                .start(() -> writeBatches(table, output));
+    }
+
+    public void addRow(T row) {
+        batch.add(row);
+        if (batch.size() == BATCH_ROW_COUNT) {
+            submitBatch();
+        }
+    }
+
+    /** Writes the remaining rows, and throws if any write failed. */
+    @Override
+    public void close() throws IOException {
+        if (!batch.isEmpty()) {
+            submitBatch();
+        }
+        submitBatch(); // An empty batch ends the thread.
+        Uninterruptibles.joinUninterruptibly(thread);
+        if (failure != null) {
+            throw new IOException("Cannot write " + file + ": " + failure, failure);
+        }
+    }
+
+    private void submitBatch() {
+        Uninterruptibles.putUninterruptibly(batches, batch);
+        batch = new ArrayList<>(BATCH_ROW_COUNT);
+    }
+
+    private void writeBatches(HistoryTable<T> table, OutputStream output) {
+        List<T> rows = Uninterruptibles.takeUninterruptibly(batches);
+        try (output;
+                var writer = new CsvWriter(output, table.getColumns())) {
+            for (; !rows.isEmpty(); rows = Uninterruptibles.takeUninterruptibly(batches)) {
+                for (T row : rows) {
+                    table.writeCells(row, writer);
+                    writer.endRow();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            failure = e;
+            // Keep draining, so that the producer reaches close() and sees the failure.
+            while (!rows.isEmpty()) {
+                rows = Uninterruptibles.takeUninterruptibly(batches);
+            }
+        }
+    }
+}
