@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.core.region.proto.ActionSettings;
 import java.time.Duration;
 
 /**
@@ -87,6 +88,15 @@ public record DispatchSettings(
                 setpointOffsetCelsius,
                 cyclingOffPercent,
                 chargingLimitWatts);
+    }
+
+    /** Returns the actions of an event that names none. */
+    ActionSettings createDefaultActions() {
+        var actions = ActionSettings.newBuilder().setEvChargingLimitWatts(chargingLimitWatts);
+        return cyclingOffPercent > 0
+                ? actions.setCyclingOffPercent(cyclingOffPercent).build()
+                : actions.setSetpointOffsetTenthsCelsius((int) Math.round(setpointOffsetCelsius * 10))
+                        .build();
     }
 
     private static Duration divideDuration(Duration duration, double divisor) {

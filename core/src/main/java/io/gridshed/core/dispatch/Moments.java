@@ -1,0 +1,34 @@
+package io.gridshed.core.dispatch;
+
+/** The count, mean and variance of a sample of power values. Unlike a running mean, it needs no division per value. */
+final class Moments {
+    private long count;
+    private double sum;
+    private double sumOfSquares;
+
+    void addValue(double value) {
+        count++;
+        sum += value;
+        sumOfSquares += value * value;
+    }
+
+    void addMoments(Moments other) {
+        count += other.count;
+        sum += other.sum;
+        sumOfSquares += other.sumOfSquares;
+    }
+
+    long getCount() {
+        return count;
+    }
+
+    /** Returns the mean, or 0 for an empty sample. */
+    double getMean() {
+        return count == 0 ? 0 : sum / count;
+    }
+
+    /** Returns the sample variance, or 0 for fewer than 2 values. */
+    double getVariance() {
+        return count < 2 ? 0 : Math.max(0, (sumOfSquares - sum * sum / count) / (count - 1));
+    }
+}

@@ -1,0 +1,162 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.SupplyPoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The order in which strata are drawn on, as a function from the shed that is needed to the devices that supply it. */
+public final class SupplyCurve {
+    private static final double FIRST_TIER_FRACTION = 0.5;
+    private static final double SECOND_TIER_FRACTION = 0.8;
+    private static final double MINIMUM_HOLDOUT_FRACTION = 0.02;
+    private static final int MINIMUM_HOLDOUT_COUNT = 150;
+    private static final int BISECTION_COUNT = 50;
+
+    /**
+     * What one stratum can still supply.
+     *
+     * @param selectedCount members that the event has already selected
+     * @param unusedCount members that it can select for the first time without touching the minimum holdout
+     * @param reusableCount members that it released and may add again
+     * @param yieldWatts the expected shed of one more device
+     */
+    record StratumSupply(
+            int selectedCount,
+            int unusedCount,
+            int reusableCount,
+            int holdoutCount,
+            double yieldWatts,
+            boolean isRecentlyUsed) {
+        int getPoolCount() {
+            return selectedCount + unusedCount + holdoutCount;
+        }
+
+        /** Returns how many unused members bring the selected share of the pool to {@code fraction}. */
+        int countUnusedUpTo(double fraction) {
+            return Math.clamp(Math.round(fraction * getPoolCount()) - selectedCount, 0, unusedCount);
+        }
+    }
+
+    /** Devices to add, by stratum. */
+    record Allocation(int[] unusedCounts, int[] reusedCounts) {}
+
+    /** The tiers are exhausted in this order. */
+    private enum Tier {
+        LEAST_USED_TO_HALF,
+        ALL_TO_HALF,
+        ALL_TO_FOUR_FIFTHS,
+        REUSED,
+        ALL_TO_HOLDOUT
+    }
+
+    private final List<StratumSupply> strata;
+    private final double minimumYieldWatts;
+    private final double maximumYieldWatts;
+
+    SupplyCurve(List<StratumSupply> strata) {
+        this.strata = strata;
+        var yields = strata.stream()
+                .mapToDouble(StratumSupply::yieldWatts)
+                .filter(watts -> watts > 0)
+                .summaryStatistics();
+        minimumYieldWatts = yields.getMin();
+        maximumYieldWatts = yields.getMax();
+    }
+
+    /** Returns the fewest members of a stratum that no event may select. A stratum too small for 150 keeps half. */
+    static int getHoldoutCount(int memberCount) {
+        return Math.max(
+                (int) Math.round(MINIMUM_HOLDOUT_FRACTION * memberCount),
+                Math.min(MINIMUM_HOLDOUT_COUNT, memberCount / 2));
+    }
+
+    /** Returns the devices that {@code quote} needs for {@code targetWatts}, or all that are dispatchable. */
+    public static int countDevicesNeeded(CapacityQuote quote, double targetWatts) {
+        SupplyPoint previous = SupplyPoint.getDefaultInstance();
+        for (SupplyPoint point : quote.getSupplyCurveList()) {
+            if (point.getShedWatts() >= targetWatts && point.getShedWatts() > previous.getShedWatts()) {
+                double fraction =
+                        (targetWatts - previous.getShedWatts()) / (point.getShedWatts() - previous.getShedWatts());
+                return previous.getDeviceCount()
+                        + (int) Math.round(fraction * (point.getDeviceCount() - previous.getDeviceCount()));
+            }
+            previous = point;
+        }
+        return previous.getDeviceCount();
+    }
+
+    double getCapacityWatts() {
+        return getWatts(allocateAt(Tier.values().length));
+    }
+
+    /** Returns the smallest allocation that supplies {@code watts}, or the largest if none does. */
+    Allocation allocateWatts(double watts) {
+        double low = 0;
+        double high = Tier.values().length;
+        for (int i = 0; i < BISECTION_COUNT; i++) {
+            double middle = (low + high) / 2;
+            if (getWatts(allocateAt(middle)) < watts) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return allocateAt(high);
+    }
+
+    /** Samples the curve, from no device to all that are dispatchable. */
+    List<SupplyPoint> samplePoints(int pointsPerTier) {
+        var points = new ArrayList<SupplyPoint>();
+        for (int i = 1; i <= pointsPerTier * Tier.values().length; i++) {
+            Allocation allocation = allocateAt((double) i / pointsPerTier);
+            int deviceCount = 0;
+            for (int stratumIndex = 0; stratumIndex < strata.size(); stratumIndex++) {
+                deviceCount +=
+                        allocation.unusedCounts()[stratumIndex] + allocation.reusedCounts()[stratumIndex];
+            }
+            if (points.isEmpty() || points.getLast().getDeviceCount() < deviceCount) {
+                points.add(SupplyPoint.newBuilder()
+                        .setDeviceCount(deviceCount)
+                        .setShedWatts(getWatts(allocation))
+                        .build());
+            }
+        }
+        return points;
+    }
+
+    double getWatts(Allocation allocation) {
+        double watts = 0;
+        for (int i = 0; i < strata.size(); i++) {
+            watts += (allocation.unusedCounts()[i] + allocation.reusedCounts()[i])
+                    * strata.get(i).yieldWatts();
+        }
+        return watts;
+    }
+
+    /** The integer part of {@code position} is a tier's ordinal, and its fraction the progress through that tier. */
+    private Allocation allocateAt(double position) {
+        var allocation = new Allocation(new int[strata.size()], new int[strata.size()]);
+        for (int i = 0; i < strata.size(); i++) {
+            StratumSupply stratum = strata.get(i);
+            if (stratum.yieldWatts() <= 0) {
+                continue;
+            }
+            // Below half, the selected share of a stratum is proportional to its yield.
+            double halfProgress =
+                    getProgress(position, stratum.isRecentlyUsed() ? Tier.ALL_TO_HALF : Tier.LEAST_USED_TO_HALF);
+            double level = halfProgress / (halfProgress * minimumYieldWatts + (1 - halfProgress) * maximumYieldWatts);
+            double fraction = FIRST_TIER_FRACTION * Math.min(1, level * stratum.yieldWatts())
+                    + (SECOND_TIER_FRACTION - FIRST_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_FOUR_FIFTHS)
+                    + (1 - SECOND_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_HOLDOUT);
+            allocation.unusedCounts()[i] = stratum.countUnusedUpTo(fraction);
+            allocation.reusedCounts()[i] =
+                    (int) Math.round(stratum.reusableCount() * getProgress(position, Tier.REUSED));
+        }
+        return allocation;
+    }
+
+    private static double getProgress(double position, Tier tier) {
+        return Math.clamp(position - tier.ordinal(), 0, 1);
+    }
+}
