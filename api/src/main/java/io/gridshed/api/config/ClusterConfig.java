@@ -76,6 +76,11 @@ public record ClusterConfig(
         return sites;
     }
 
+    @JsonIgnore
+    public List<String> getNodeIds() {
+        return nodes.stream().map(NodeConfig::id).toList();
+    }
+
     public RegionConfig getRegion(String name) {
         return regions.stream()
                 .filter(region -> region.name().equals(name))
@@ -88,8 +93,8 @@ public record ClusterConfig(
         return nodes.stream()
                 .filter(node -> node.id().equals(id))
                 .findFirst()
-                .orElseThrow(() -> new InvalidInputException("unknown node '" + id + "'; expected one of "
-                        + nodes.stream().map(NodeConfig::id).toList()));
+                .orElseThrow(
+                        () -> new InvalidInputException("unknown node '" + id + "'; expected one of " + getNodeIds()));
     }
 
     /** Returns the nodes of {@code site}, voters or not, in the order of the file. */

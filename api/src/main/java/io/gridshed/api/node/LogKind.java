@@ -32,6 +32,10 @@ public enum LogKind {
         return node.isCenter() ? List.of(CENTER) : List.of(CONTROL, READINGS);
     }
 
+    public String getLogName() {
+        return logName;
+    }
+
     public List<LogPeer> getPeers(ClusterConfig config, String site) {
         return config.getSiteNodes(site).stream()
                 .map(peer -> new LogPeer(peer.id(), peer.host(), peer.getPort(port), peer.isVoter()))

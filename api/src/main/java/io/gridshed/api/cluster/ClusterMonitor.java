@@ -1,0 +1,101 @@
+package io.gridshed.api.cluster;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.http.NodeInfo;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.operator.OperatorClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Asks the nodes of a cluster for their state. Thread-safe. */
+public final class ClusterMonitor implements AutoCloseable {
+    /** Fifteen JVMs that share two cores need about a minute to start. */
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private final ClusterConfig config;
+    private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
+
+    public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
+        this.config = config;
+        for (NodeConfig node : config.nodes()) {
+            clients.put(node.id(), OperatorClient.connect(directory, List.of(node), Duration.ZERO));
+        }
+    }
+
+    /** Returns the node's replica of its site's control log, or of the center's log. */
+    public static NodeInfo.Log getSiteLog(NodeInfo node) {
+        LogKind kind = node.site().equals(ClusterConfig.CENTER) ? LogKind.CENTER : LogKind.CONTROL;
+        return Objects.requireNonNull(node.logs().get(kind.getLogName()));
+    }
+
+    /** Asks the nodes in parallel. A node that does not answer is absent from the result. */
+    public Map<String, NodeInfo> getNodes(Collection<String> nodeIds) {
+        List<CompletableFuture<Optional<NodeInfo>>> answers = nodeIds.stream()
+                .map(id -> CompletableFuture.supplyAsync(() -> findNode(id), Thread::startVirtualThread))
+                .toList();
+        return answers.stream()
+                .flatMap(answer -> answer.join().stream())
+                .collect(Collectors.toMap(NodeInfo::nodeId, node -> node));
+    }
+
+    /**
+     * Waits until every node is ready.
+     *
+     * @throws IOException if a node's process has ended, or after a timeout; the message names its log file
+     */
+    public void waitUntilReady(NodeProcesses processes, Consumer<String> progressListener) throws IOException {
+        for (NodeConfig node : config.nodes()) {
+            Polling.waitUntil(START_TIMEOUT, () -> findStoppedNode(processes).isPresent() || isReady(node.id()));
+            Optional<String> stoppedNodeId = findStoppedNode(processes);
+            if (stoppedNodeId.isPresent()) {
+                throw new IOException("Node %s stopped while starting. See %s"
+                        .formatted(stoppedNodeId.get(), processes.getLogFile(stoppedNodeId.get())));
+            }
+            if (!Polling.waitUntil(Duration.ofSeconds(30), () -> isReady(node.id()))) {
+                throw new IOException("Node %s is not ready after %d s. See %s"
+                        .formatted(node.id(), START_TIMEOUT.toSeconds(), processes.getLogFile(node.id())));
+            }
+            if (node.equals(config.getSiteNodes(node.site()).getLast())) {
+                progressListener.accept(node.site() + " is ready");
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(OperatorClient::close);
+    }
+
+    private boolean isReady(String nodeId) {
+        return findNode(nodeId).filter(NodeInfo::isReady).isPresent();
+    }
+
+    private Optional<String> findStoppedNode(NodeProcesses processes) {
+        return clients.keySet().stream()
+                .filter(id -> processes.findProcess(id).isEmpty())
+                .findFirst();
+    }
+
+    private Optional<NodeInfo> findNode(String nodeId) {
+        try {
+            return Optional.of(Objects.requireNonNull(clients.get(nodeId)).getNode());
+        } catch (ProblemException e) {
+            if (e.getProblem().status() < 500) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.gridshed.api.cluster;
+
+import com.google.common.base.Splitter;
+import io.gridshed.api.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Starts, finds and stops the server processes of a cluster on this machine. A file under {@code run/} names each
+ * process, so another invocation of the CLI finds it.
+ */
+public final class NodeProcesses {
+    /** The option that makes {@code gridshed server} exit when its standard input closes. */
+    public static final String SUPERVISED_OPTION = "--supervised";
+
+    private static final String MAIN_CLASS = "io.gridshed.cli.Main";
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterDirectory directory;
+    private final int nodeCount;
+    /** Holds each child's standard input open; a garbage-collected {@link Process} would close it. */
+    private final Map<String, Process> children = new ConcurrentHashMap<>();
+
+    public NodeProcesses(ClusterDirectory directory, int nodeCount) {
+        this.directory = directory;
+        this.nodeCount = nodeCount;
+    }
+
+    /**
+     * Starts a node with this process's JDK and class path.
+     *
+     * @param isSupervised whether the node exits when this process does, however it ends
+     */
+    public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(getJavaOptions());
+        command.addAll(extraJavaOptions);
+        command.addAll(
+                List.of(MAIN_CLASS, "server", "--config", directory.configFile().toString(), "--node", nodeId));
+        if (isSupervised) {
+            command.add(SUPERVISED_OPTION);
+        }
+        Files.createDirectories(directory.resolve("logs"));
+        Files.createDirectories(directory.resolve("run"));
+        var builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.start();
+        children.put(nodeId, process);
+        Files.writeString(getProcessIdFile(nodeId), process.pid() + "\n");
+    }
+
+    /** Returns the node's process if it is running. A process that has since reused its identifier does not count. */
+    public Optional<ProcessHandle> findProcess(String nodeId) {
+        Process child = children.get(nodeId);
+        if (child != null) {
+            return Optional.of(child.toHandle()).filter(ProcessHandle::isAlive);
+        }
+        Path file = getProcessIdFile(nodeId);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        String expectedArguments = "--config " + directory.configFile() + " --node " + nodeId + " ";
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(file).strip()))
+                    .filter(process -> (process.info().commandLine().orElse("") + " ").contains(expectedArguments));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Asks the nodes to stop, kills those that do not, and returns when all have ended. */
+    public void stopNodes(Collection<String> nodeIds) {
+        findProcesses(nodeIds).forEach(ProcessHandle::destroy);
+        waitForExit(nodeIds);
+        killNodes(nodeIds);
+    }
+
+    /** Sends SIGKILL to the nodes, and returns when all have ended. */
+    public void killNodes(Collection<String> nodeIds) {
+        findProcesses(nodeIds).forEach(ProcessHandle::destroyForcibly);
+        waitForExit(nodeIds);
+    }
+
+    public Path getLogFile(String nodeId) {
+        return directory.resolve("logs").resolve(nodeId + ".log");
+    }
+
+    private List<ProcessHandle> findProcesses(Collection<String> nodeIds) {
+        return nodeIds.stream().map(this::findProcess).flatMap(Optional::stream).toList();
+    }
+
+    private void waitForExit(Collection<String> nodeIds) {
+        Polling.waitUntil(STOP_TIMEOUT, () -> findProcesses(nodeIds).isEmpty());
+    }
+
+    private Path getProcessIdFile(String nodeId) {
+        return directory.resolve("run").resolve(nodeId + ".pid");
+    }
+
+    /** Sizes each JVM for a machine that it shares with the other nodes. */
+    private List<String> getJavaOptions() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        List<String> options = new ArrayList<>(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+UseG1GC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Xms128m",
+                "-XX:MaxRAMPercentage=" + Math.clamp(120 / nodeCount, 5, 50),
+                "-XX:ActiveProcessorCount="
+                        + Math.clamp(3L * coreCount / nodeCount, Math.min(2, coreCount), coreCount)));
+        if (nodeCount > 2 * coreCount) {
+            // The optimizing compilers of that many JVMs would take most of the CPU for minutes.
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        String userOptions = System.getenv().getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", "");
+        options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(userOptions));
+        return options;
+    }
+}
