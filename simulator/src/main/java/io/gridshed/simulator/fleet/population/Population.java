@@ -1,0 +1,116 @@
+package io.gridshed.simulator.fleet.population;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.fleet.settings.FleetDefinition;
+import io.gridshed.simulator.fleet.settings.FleetSettings;
+import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.random.WeightedChoice;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The devices of a scenario at its start. A device is a number from 0 to {@code deviceCount - 1}, and the devices of a
+ * home have consecutive numbers. Immutable and thread-safe.
+ */
+public final class Population {
+    private static final String DEVICE_ID_PREFIX = "d";
+    private static final int ID_DIGIT_COUNT = 8;
+
+    private final FleetDefinition definition;
+    private final List<Feeder> feeders;
+    private final WeightedChoice<DeviceType> typeChoice;
+    private final int[] homeByDevice;
+    private final Feeder[] feederByDevice;
+
+    public Population(FleetDefinition definition) {
+        this.definition = definition;
+        FleetSettings settings = definition.fleet();
+        feeders = Feeder.generateAll(definition);
+        typeChoice = new WeightedChoice<>(DeviceType.ALL, type -> {
+            var typeSettings = settings.deviceTypes().get(type);
+            return typeSettings == null ? 0 : typeSettings.fraction();
+        });
+        homeByDevice = new int[definition.deviceCount()];
+        feederByDevice = new Feeder[definition.deviceCount()];
+        var feederChoice = new WeightedChoice<>(feeders, Feeder::fleetFraction);
+        int home = -1;
+        for (int device = 0; device < homeByDevice.length; device++) {
+            // Starting a home with a fixed probability makes home sizes geometric, with the configured mean.
+            if (device == 0 || drawUniform(device, "new_home") < 1 / settings.devicesPerHomeMean()) {
+                home++;
+            }
+            homeByDevice[device] = home;
+            feederByDevice[device] = feederChoice.chooseItem(drawUniform(home, "feeder"));
+        }
+    }
+
+    public static String formatDeviceId(int device) {
+        return DEVICE_ID_PREFIX + Strings.padStart(Integer.toString(device), ID_DIGIT_COUNT, '0');
+    }
+
+    /** Returns the device that has {@code deviceId}, or -1. */
+    public int findDevice(String deviceId) {
+        boolean hasFormat = deviceId.length() == DEVICE_ID_PREFIX.length() + ID_DIGIT_COUNT
+                && deviceId.startsWith(DEVICE_ID_PREFIX);
+        Integer device = hasFormat ? Ints.tryParse(deviceId.substring(DEVICE_ID_PREFIX.length())) : null;
+        return device != null && device >= 0 && device < getDeviceCount() ? device : -1;
+    }
+
+    public FleetDefinition getDefinition() {
+        return definition;
+    }
+
+    public int getDeviceCount() {
+        return homeByDevice.length;
+    }
+
+    public List<Feeder> getFeeders() {
+        return feeders;
+    }
+
+    public int getHome(int device) {
+        return homeByDevice[device];
+    }
+
+    public Feeder getFeeder(int device) {
+        return feederByDevice[device];
+    }
+
+    public String getRegion(int device) {
+        return feederByDevice[device].region();
+    }
+
+    public DeviceType getType(int device) {
+        return typeChoice.chooseItem(drawUniform(device, "device_type"));
+    }
+
+    public boolean isExempt(int device) {
+        return drawUniform(device, "exempt") < definition.fleet().exemptFraction();
+    }
+
+    public boolean isOptedOut(int device) {
+        return drawUniform(device, "opted_out") < definition.fleet().optedOutFraction();
+    }
+
+    public boolean isPermanentlyOffline(int device) {
+        return drawUniform(getHome(device), "offline") < definition.fleet().permanentlyOfflineFraction();
+    }
+
+    public boolean usesMqtt(int device) {
+        return drawUniform(getHome(device), "mqtt") < definition.fleet().mqttFraction();
+    }
+
+    public List<String> listDeviceIds(IntPredicate filter) {
+        return IntStream.range(0, getDeviceCount())
+                .filter(filter)
+                .mapToObj(Population::formatDeviceId)
+                .toList();
+    }
+
+    private double drawUniform(int subject, String purpose) {
+        return RandomStream.drawUniform(definition.seed(), subject, purpose);
+    }
+}

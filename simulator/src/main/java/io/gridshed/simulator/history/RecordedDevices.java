@@ -1,0 +1,32 @@
+package io.gridshed.simulator.history;
+
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.core.device.DeviceIdTable;
+
+/** Gives the devices of {@code devices.csv} dense indexes, in file order. Thread-safe. */
+public final class RecordedDevices {
+    private final DeviceIdTable deviceIds = new DeviceIdTable();
+
+    public RecordedDevices(HistoryReader history) {
+        history.forEachRow(HistoryTables.DEVICES, row -> {
+            int expectedIndex = deviceIds.getCount();
+            if (!DeviceIdTable.isValidId(row.deviceId()) || deviceIds.addId(row.deviceId()) != expectedIndex) {
+                throw new InvalidInputException(
+                        "devices.csv: device_id=" + row.deviceId() + " is repeated or too long");
+            }
+        });
+    }
+
+    public int getCount() {
+        return deviceIds.getCount();
+    }
+
+    /** Returns the index of {@code deviceId}, or throws if {@code devices.csv} lacks it. */
+    public int getIndex(String deviceId) {
+        int index = deviceIds.findIndex(deviceId);
+        if (index == DeviceIdTable.NOT_FOUND) {
+            throw new InvalidInputException("The history names device_id=" + deviceId + ", which devices.csv lacks");
+        }
+        return index;
+    }
+}

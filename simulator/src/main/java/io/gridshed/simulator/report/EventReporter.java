@@ -1,0 +1,134 @@
+package io.gridshed.simulator.report;
+
+import io.gridshed.simulator.history.EventStatusRecord;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.RecordedDevices;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.TruthRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Compares each event's truth with its target, its live reports and its verified result. */
+final class EventReporter {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final int SECONDS_PER_MINUTE = 60;
+    private static final long MICROS_PER_MINUTE = SECONDS_PER_MINUTE * MICROS_PER_SECOND;
+
+    private final RunRecord run;
+    private final List<TruthRecord> truth;
+    private final List<EventStatusRecord> statuses;
+    private final List<ResultRecord> results;
+    private final Map<String, RoaringBitmap> resultDevicesByEvent = new HashMap<>();
+
+    EventReporter(HistoryReader history, RunRecord run, RecordedDevices devices) {
+        this.run = run;
+        truth = history.readRecords(HistoryFile.TRUTH);
+        statuses = history.readRecords(HistoryFile.EVENT_STATUS);
+        results = history.readRecords(HistoryFile.RESULTS);
+        history.forEachRecord(
+                HistoryFile.RESULT_ROWS,
+                row -> resultDevicesByEvent
+                        .computeIfAbsent(row.eventId(), _ -> new RoaringBitmap())
+                        .add(devices.getIndex(row.deviceId())));
+    }
+
+    /** @param requests the event's requests that were not refused, in time order */
+    Report.Event buildEvent(List<OperatorRequest> requests, EventDevices devices) {
+        String eventId = requests.getFirst().getEventId();
+        long runEndMicros = run.startMicros() + (long) (run.durationSeconds() * MICROS_PER_SECOND);
+        var schedule = EventSchedule.fromRequests(requests, runEndMicros);
+        List<ResultRecord> eventResults = results.stream()
+                .filter(result -> result.eventId().equals(eventId))
+                .toList();
+        long intervalMicros = run.intervalSeconds() * MICROS_PER_SECOND;
+        double trueWattHours = sumTrueWattHours(
+                eventId,
+                Math.floorDiv(schedule.startMicros(), intervalMicros) * run.intervalSeconds(),
+                Math.ceilDiv(schedule.endMicros(), intervalMicros) * run.intervalSeconds());
+        RoaringBitmap commanded = devices.getCommandedDevices();
+        RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
+        return new Report.Event(
+                eventId,
+                trueWattHours / 1000,
+                findVerifiedKilowattHours(eventResults),
+                findResultsLatencySeconds(eventResults),
+                commanded.getCardinality(),
+                eventResults.isEmpty() ? null : RoaringBitmap.andNotCardinality(commanded, withRow),
+                devices.countDevicesByStartCount(),
+                buildMinutes(eventId, schedule));
+    }
+
+    private List<Report.Minute> buildMinutes(String eventId, EventSchedule schedule) {
+        List<Report.Minute> minutes = new ArrayList<>();
+        // An event that starts "now" does so a few milliseconds after its step, so compare whole seconds.
+        long firstMinute = Math.ceilDiv(toRunSeconds(schedule.startMicros()), SECONDS_PER_MINUTE);
+        long endMinute = Math.floorDiv(toRunSeconds(schedule.endMicros()), SECONDS_PER_MINUTE);
+        for (long minute = firstMinute; minute < endMinute; minute++) {
+            long fromMicros = run.startMicros() + minute * MICROS_PER_MINUTE;
+            long fromSeconds = Math.round((double) fromMicros / MICROS_PER_SECOND);
+            double wattHours = sumTrueWattHours(eventId, fromSeconds, fromSeconds + SECONDS_PER_MINUTE);
+            OptionalDouble reported = statuses.stream()
+                    .filter(status -> status.eventId().equals(eventId)
+                            && Math.floorDiv(status.timeMicros() - fromMicros, MICROS_PER_MINUTE) == 0)
+                    .mapToDouble(EventStatusRecord::reportedShedMegawatts)
+                    .average();
+            minutes.add(new Report.Minute(
+                    minute * SECONDS_PER_MINUTE,
+                    schedule.computeMeanTargetMegawatts(fromMicros, fromMicros + MICROS_PER_MINUTE),
+                    wattHours * 60 / 1e6,
+                    reported.isPresent() ? reported.getAsDouble() : null));
+        }
+        return minutes;
+    }
+
+    private long toRunSeconds(long micros) {
+        return Math.round((double) (micros - run.startMicros()) / MICROS_PER_SECOND);
+    }
+
+    private double sumTrueWattHours(String eventId, long fromSeconds, long toSeconds) {
+        double sum = 0;
+        for (TruthRecord record : truth) {
+            if (record.eventId().equals(eventId)) {
+                long end = Math.min(record.shedWattHours().length, toSeconds - record.startSeconds());
+                for (long index = Math.max(0, fromSeconds - record.startSeconds()); index < end; index++) {
+                    sum += record.shedWattHours()[(int) index];
+                }
+            }
+        }
+        return sum;
+    }
+
+    /** Returns the total of the center's newest version, or else the sum of each region's newest. */
+    private static @Nullable Double findVerifiedKilowattHours(List<ResultRecord> results) {
+        Map<@Nullable String, Double> newestByRegion = new HashMap<>();
+        results.stream()
+                .sorted(Comparator.comparingInt(ResultRecord::version))
+                .forEach(result -> newestByRegion.put(result.region(), result.verifiedShedKilowattHours()));
+        if (newestByRegion.isEmpty() || newestByRegion.containsKey(null)) {
+            return newestByRegion.get(null);
+        }
+        return newestByRegion.values().stream().mapToDouble(value -> value).sum();
+    }
+
+    /** Returns the longest time from a request to the first read of each site's version. */
+    private static @Nullable Double findResultsLatencySeconds(List<ResultRecord> results) {
+        Map<String, Double> latencyByRequestAndSite = new HashMap<>();
+        for (ResultRecord result : results) {
+            if (result.requestedMicros() != null) {
+                latencyByRequestAndSite.merge(
+                        result.requestedMicros() + "/" + result.region(),
+                        (result.readMicros() - result.requestedMicros()) / 1e6,
+                        Math::min);
+            }
+        }
+        return latencyByRequestAndSite.values().stream().max(Double::compare).orElse(null);
+    }
+}
