@@ -1,0 +1,44 @@
+package io.gridshed.replication;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations that logs and file-based state machines share. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Makes the content of a file, or the entries of a directory, survive a power loss. */
+    public static void sync(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Syncs {@code directory} and everything below it. */
+    public static void syncTree(Path directory) throws IOException {
+        for (Path path : listTree(directory)) {
+            sync(path);
+        }
+    }
+
+    /** Returns {@code directory} and everything below it, sorted. */
+    public static List<Path> listTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.sorted().toList();
+        }
+    }
+
+    /** Deletes {@code directory} and everything below it, if it exists. */
+    public static void deleteTree(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.gridshed.replication.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** The last entry that the state machine has applied, and the futures that wait for later ones. Thread-safe. */
+final class AppliedPosition {
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile TermIndex position = TermIndex.INITIAL_VALUE;
+
+    private record Waiter(TermIndex target, CompletableFuture<Long> appliedIndex) {}
+
+    TermIndex get() {
+        return position;
+    }
+
+    /**
+     * Returns a future of the applied index, which completes at an entry whose (term, index) is at least {@code target}.
+     * If the target was never committed, the first entry of the next term qualifies. The caller sets a timeout.
+     */
+    synchronized CompletableFuture<Long> await(TermIndex target) {
+        if (position.compareTo(target) >= 0) {
+            return CompletableFuture.completedFuture(position.getIndex());
+        }
+        waiters.removeIf(waiter -> waiter.appliedIndex().isDone());
+        var waiter = new Waiter(target, new CompletableFuture<>());
+        waiters.add(waiter);
+        return waiter.appliedIndex();
+    }
+
+    void advance(TermIndex newPosition) {
+        List<Waiter> reached;
+        synchronized (this) {
+            position = newPosition;
+            reached = waiters.stream()
+                    .filter(waiter -> newPosition.compareTo(waiter.target()) >= 0)
+                    .toList();
+            waiters.removeIf(waiter -> newPosition.compareTo(waiter.target()) >= 0);
+        }
+        reached.forEach(waiter -> waiter.appliedIndex().complete(newPosition.getIndex()));
+    }
+}

@@ -1,0 +1,99 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.base.Stopwatch;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a replica from its start to the point at which it may answer: the restart rule, then a no-op of its own. */
+final class CatchUp {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
+
+    private final LogOptions options;
+    private final LocalReplica replica;
+    private final PeerClient peers;
+    private final VoteFilter voteFilter;
+    private final Set<LogPeer> knownPeers;
+    private final Stopwatch sinceStart = Stopwatch.createStarted();
+    private final Stopwatch sinceReport = Stopwatch.createStarted();
+
+    CatchUp(LogOptions options, LocalReplica replica, PeerClient peers, VoteFilter voteFilter) {
+        this.options = options;
+        this.replica = replica;
+        this.peers = peers;
+        this.voteFilter = voteFilter;
+        knownPeers = new HashSet<>(options.peers());
+    }
+
+    /**
+     * Blocks until the replica has applied a no-op that it proposed after its start, and with it every entry that was
+     * committed before.
+     */
+    void run(Supplier<CompletableFuture<?>> noOpAppender) throws InterruptedException {
+        while (!voteFilter.isOpen()) {
+            queryPeers();
+            Thread.sleep(voteFilter.isOpen() ? Duration.ZERO : POLL_INTERVAL);
+        }
+        CompletableFuture<?> noOp = noOpAppender.get();
+        var sinceQuery = Stopwatch.createStarted();
+        while (!noOp.isDone() || noOp.isCompletedExceptionally()) {
+            Thread.sleep(POLL_INTERVAL.dividedBy(5));
+            if (noOp.isCompletedExceptionally()) {
+                noOp = noOpAppender.get();
+            }
+            // The entry bound may name an uncommitted entry that no candidate has any more.
+            if (replica.findLeader().isEmpty() && sinceQuery.elapsed().compareTo(STATUS_TIMEOUT) > 0) {
+                queryPeers();
+                sinceQuery.reset().start();
+            }
+            reportWaiting("no leader has replicated the log to this node yet");
+        }
+    }
+
+    private void queryPeers() {
+        // A candidate stops counting votes after the longest election timeout. Twice that leaves a margin.
+        boolean haveOldElectionsEnded = sinceStart
+                        .elapsed()
+                        .compareTo(options.tuning().electionTimeout().multipliedBy(4))
+                > 0;
+        knownPeers.addAll(replica.getMembers());
+        Map<String, ReplicaStatus> replies = new ConcurrentHashMap<>();
+        replies.put(options.nodeId(), replica.getStatus());
+        CompletableFuture.allOf(knownPeers.stream()
+                        .filter(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId()))
+                        .map(peer -> peers.getStatus(peer, STATUS_TIMEOUT)
+                                .thenAccept(status -> replies.put(status.getNodeId(), status))
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        // This replica's own membership may be as old as its disk.
+        replies.values().stream()
+                .flatMap(status -> RatisTypes.getVoterSets(status).stream())
+                .flatMap(List::stream)
+                .forEach(knownPeers::add);
+        switch (RestartRule.evaluate(options.nodeId(), replies, haveOldElectionsEnded)) {
+            case RestartRule.Bounds bounds -> voteFilter.updateBounds(bounds);
+            case RestartRule.Wait wait -> reportWaiting(wait.reason());
+        }
+    }
+
+    private void reportWaiting(String reason) {
+        if (sinceReport.elapsed().compareTo(REPORT_INTERVAL) > 0) {
+            sinceReport.reset().start();
+            LOG.warn("Node {} cannot serve log {} yet: {}", options.nodeId(), options.groupName(), reason);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.collect.Comparators;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.LeaderNotReadyException;
+import org.apache.ratis.protocol.exceptions.LeaderSteppingDownException;
+import org.apache.ratis.protocol.exceptions.ResourceUnavailableException;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.JavaUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Queries and commands to this process's Ratis server. Thread-safe. A command may block while the disk is behind. */
+final class LocalReplica {
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RaftGroupId groupId;
+    private final LogOptions options;
+    private final ReplicaDirectory directory;
+    private final SnapshotStore snapshots;
+    private final BooleanSupplier readiness;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong nextCallId = new AtomicLong();
+
+    LocalReplica(
+            RaftServer server,
+            LogOptions options,
+            ReplicaDirectory directory,
+            SnapshotStore snapshots,
+            BooleanSupplier readiness)
+            throws IOException {
+        this.server = server;
+        this.options = options;
+        this.directory = directory;
+        this.snapshots = snapshots;
+        this.readiness = readiness;
+        groupId = RatisTypes.toGroupId(options.groupName());
+        division = server.getDivision(groupId);
+    }
+
+    DivisionInfo getInfo() {
+        return division.getInfo();
+    }
+
+    /** Returns whether Ratis has stopped the server, or has closed the log after a write error. */
+    boolean hasStopped() {
+        return !getInfo().isAlive() || !division.getRaftLog().isOpened();
+    }
+
+    void close() {
+        division.close();
+    }
+
+    /** Throws if entries between the snapshot and the log are missing; Ratis would wait for them forever. */
+    void checkLogIsContiguous() throws IOException {
+        long startIndex = division.getRaftLog().getStartIndex();
+        long snapshotIndex = snapshots.getLastEntry().getIndex();
+        if (startIndex > snapshotIndex + 1) {
+            throw new IOException("The log has startIndex=" + startIndex + " but snapshotIndex=" + snapshotIndex);
+        }
+    }
+
+    ReplicaStatus getStatus() {
+        // Readiness is read first: a reply that claims it must report an entry from after the catch-up.
+        boolean isReady = readiness.getAsBoolean();
+        TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
+        TermIndex lastEntry =
+                logEnd == null ? snapshots.getLastEntry() : Comparators.max(logEnd, snapshots.getLastEntry());
+        RaftPeerId leaderId = getInfo().getLeaderId();
+        return ReplicaStatus.newBuilder()
+                .setNodeId(options.nodeId())
+                .setTerm(getInfo().getCurrentTerm())
+                .setLastEntryTerm(lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry.getIndex())
+                .setIsInitialized(directory.isInitialized())
+                .setIsReady(isReady)
+                .setLeaderId(leaderId == null ? "" : leaderId.toString())
+                .addAllVoterSets(
+                        getVoterSets().stream().map(RatisTypes::toMemberList).toList())
+                .build();
+    }
+
+    /** Returns the sets of which a quorum needs a majority each: two during a membership change, else one. */
+    List<List<LogPeer>> getVoterSets() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(peers -> RatisTypes.toLogPeers(peers, true))
+                .toList();
+    }
+
+    List<LogPeer> getMembers() {
+        RaftConfiguration configuration = division.getRaftConf();
+        List<LogPeer> members = new ArrayList<>(RatisTypes.toLogPeers(configuration.getAllPeers(), true));
+        members.addAll(RatisTypes.toLogPeers(configuration.getAllPeers(RaftPeerRole.LISTENER), false));
+        return List.copyOf(members);
+    }
+
+    /** Returns the member that this replica believes to be the leader. */
+    Optional<LogPeer> findLeader() {
+        RaftPeerId leaderId = getInfo().getLeaderId();
+        return leaderId == null
+                ? Optional.empty()
+                : getMembers().stream()
+                        .filter(peer -> peer.nodeId().equals(leaderId.toString()))
+                        .findFirst();
+    }
+
+    /** Appends an enveloped entry if this replica leads. Returns a future of true if it certainly did not. */
+    CompletableFuture<Boolean> propose(byte[] entry) {
+        if (!getInfo().isLeaderReady()
+                || Envelope.decode(ByteBuffer.wrap(entry)).term() != getInfo().getCurrentTerm()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(groupId)
+                .setCallId(nextCallId.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        return submit(() -> server.submitClientRequestAsync(request)).handle((_, error) -> isRefusal(error));
+    }
+
+    /** Replaces the members, if this replica leads. */
+    CompletableFuture<Void> changeMembers(List<LogPeer> members) {
+        var request = new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                nextCallId.incrementAndGet(),
+                selectPeers(members, true),
+                selectPeers(members, false));
+        return submit(() -> server.setConfigurationAsync(request));
+    }
+
+    /** Hands leadership to the responsive voter with the longest log. */
+    CompletableFuture<Void> transferLeadership(List<FollowerAppender> appenders) {
+        Optional<FollowerAppender> successor = appenders.stream()
+                .filter(appender -> division.getRaftConf().getPeer(appender.getFollowerId()) != null)
+                .filter(appender ->
+                        appender.getSilence().compareTo(options.tuning().electionTimeout()) < 0)
+                .max(Comparator.comparingLong(appender -> appender.getFollower().getMatchIndex()));
+        if (successor.isEmpty()) {
+            return CompletableFuture.failedFuture(
+                    new LogUnavailableException("No other voter of log " + options.groupName() + " is reachable"));
+        }
+        var request = new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                nextCallId.incrementAndGet(),
+                successor.get().getFollowerId(),
+                options.tuning().electionTimeout().multipliedBy(6).toMillis());
+        return submit(() -> server.transferLeadershipAsync(request));
+    }
+
+    /** {@code NotLeaderException} is no refusal: a deposed leader also reports it for entries that it appended. */
+    private static boolean isRefusal(@Nullable Throwable error) {
+        Throwable cause = error == null ? null : JavaUtils.unwrapCompletionException(error);
+        return cause instanceof LeaderNotReadyException
+                || cause instanceof LeaderSteppingDownException
+                || cause instanceof ResourceUnavailableException;
+    }
+
+    private static List<RaftPeer> selectPeers(List<LogPeer> members, boolean areVoters) {
+        return members.stream()
+                .filter(member -> member.isVoter() == areVoters)
+                .map(RatisTypes::toRaftPeer)
+                .toList();
+    }
+
+    private static CompletableFuture<Void> submit(Callable<CompletableFuture<RaftClientReply>> command) {
+        try {
+            return command.call().thenAccept(reply -> {
+                if (reply.getException() != null) {
+                    throw new CompletionException(reply.getException());
+                }
+            });
+        } catch (Exception e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.gridshed.replication.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.gridshed.replication.proto.MemberList;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.util.JavaUtils;
+
+/**
+ * The calls between replicas that Ratis lacks. They share its port and TLS settings, and so its relocated copy of gRPC,
+ * for which no stubs can be generated.
+ */
+final class PeerProtocol {
+    static final byte[] EMPTY = {};
+
+    private static final String SERVICE_NAME = "gridshed.replication.Peer";
+
+    private final MethodDescriptor<byte[], byte[]> getStatusMethod;
+    private final MethodDescriptor<byte[], byte[]> proposeMethod;
+    private final MethodDescriptor<byte[], byte[]> changeMembersMethod;
+    private final String serviceName;
+
+    /** The service name includes {@code groupName}, so that a misconfigured peer of another group cannot answer. */
+    PeerProtocol(String groupName) {
+        serviceName = SERVICE_NAME + "." + groupName;
+        getStatusMethod = createMethod("GetStatus");
+        proposeMethod = createMethod("Propose");
+        changeMembersMethod = createMethod("ChangeMembers");
+    }
+
+    /** Takes no bytes and returns a {@code ReplicaStatus}. */
+    MethodDescriptor<byte[], byte[]> getStatusMethod() {
+        return getStatusMethod;
+    }
+
+    /** Takes an enveloped entry. Returns one byte if the callee certainly did not append it, else none. */
+    MethodDescriptor<byte[], byte[]> getProposeMethod() {
+        return proposeMethod;
+    }
+
+    /** Takes a {@code MemberList} and returns no bytes. */
+    MethodDescriptor<byte[], byte[]> getChangeMembersMethod() {
+        return changeMembersMethod;
+    }
+
+    ServerServiceDefinition createService(Supplier<LocalReplica> replica) {
+        return ServerServiceDefinition.builder(serviceName)
+                .addMethod(
+                        getStatusMethod,
+                        createHandler(_ -> CompletableFuture.completedFuture(
+                                replica.get().getStatus().toByteArray())))
+                .addMethod(
+                        proposeMethod,
+                        createHandler(entry ->
+                                replica.get().propose(entry).thenApply(isRefused -> isRefused ? new byte[1] : EMPTY)))
+                .addMethod(
+                        changeMembersMethod,
+                        createHandler(request -> replica.get()
+                                .changeMembers(RatisTypes.toLogPeers(parse(MemberList.parser(), request)))
+                                .thenApply(_ -> EMPTY)))
+                .build();
+    }
+
+    static <T> T parse(Parser<T> parser, byte[] bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The observer receives both outcomes.
+    private static ServerCallHandler<byte[], byte[]> createHandler(
+            Function<byte[], CompletableFuture<byte[]>> handler) {
+        return ServerCalls.asyncUnaryCall((request, observer) -> CompletableFuture.completedFuture(request)
+                .thenCompose(handler)
+                .whenComplete((reply, error) -> {
+                    if (error == null) {
+                        observer.onNext(reply);
+                        observer.onCompleted();
+                    } else {
+                        String message =
+                                JavaUtils.unwrapCompletionException(error).getMessage();
+                        observer.onError(Status.ABORTED.withDescription(message).asException());
+                    }
+                }));
+    }
+
+    private MethodDescriptor<byte[], byte[]> createMethod(String name) {
+        var marshaller = new ByteArrayMarshaller();
+        return MethodDescriptor.newBuilder(marshaller, marshaller)
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(serviceName, name))
+                .build();
+    }
+
+    private static final class ByteArrayMarshaller implements MethodDescriptor.Marshaller<byte[]> {
+        @Override
+        public InputStream stream(byte[] value) {
+            return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+            try {
+                return stream.readAllBytes();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.gridshed.replication.raft;
+
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Read barriers by quorum read. A round asks the voters for their last entry and waits until this replica has applied
+ * the highest one in a majority of replies. Every committed entry is on a majority, so it cannot be missed. The round
+ * needs no leader and no disk write, and never relies on a belief in leadership.
+ *
+ * <p>A call joins the next round, never the running one, whose replies may predate the call. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the round's result.
+final class QuorumBarrier {
+    /** Limits the rounds, and so the CPU time, that callers in a tight loop can cause. */
+    private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+    private final LogOptions options;
+    private final LocalReplica replica;
+    private final PeerClient peers;
+    private final AppliedPosition appliedPosition;
+    private final Executor executor;
+    private @Nullable CompletableFuture<Long> nextRound;
+    private boolean isRoundRunning;
+
+    QuorumBarrier(
+            LogOptions options,
+            LocalReplica replica,
+            PeerClient peers,
+            AppliedPosition appliedPosition,
+            Executor executor) {
+        this.options = options;
+        this.replica = replica;
+        this.peers = peers;
+        this.appliedPosition = appliedPosition;
+        this.executor = executor;
+    }
+
+    synchronized CompletableFuture<Long> await() {
+        CompletableFuture<Long> round = nextRound;
+        if (round == null) {
+            round = new CompletableFuture<Long>().orTimeout(getTimeout().toMillis(), TimeUnit.MILLISECONDS);
+            nextRound = round;
+        }
+        if (!isRoundRunning) {
+            isRoundRunning = true;
+            executor.execute(this::startNextRound);
+        }
+        return round.exceptionally(_ -> {
+            throw new LogUnavailableException("Node " + options.nodeId() + " could not confirm with a majority of log "
+                    + options.groupName() + " that it is current within timeout=" + getTimeout());
+        });
+    }
+
+    private void startNextRound() {
+        CompletableFuture<Long> round;
+        synchronized (this) {
+            round = nextRound;
+            nextRound = null;
+            isRoundRunning = round != null;
+        }
+        if (round != null) {
+            Timestamp startTime = Timestamp.currentTime();
+            attempt(round).whenComplete((_, _) -> {
+                long elapsedNanos = startTime.elapsedTime().toLong(TimeUnit.NANOSECONDS);
+                schedule(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
+            });
+        }
+    }
+
+    /** Tries to complete {@code round}. The next round may start once a majority has answered or this one ends. */
+    private CompletableFuture<?> attempt(CompletableFuture<Long> round) {
+        if (round.isDone()) {
+            return round;
+        }
+        List<List<LogPeer>> voterSets = replica.getVoterSets();
+        CompletableFuture<TermIndex> target =
+                CompletableFuture.completedFuture(voterSets).thenCompose(this::readQuorum);
+        target.thenCompose(entry ->
+                        appliedPosition.await(entry).orTimeout(getTimeout().toMillis(), TimeUnit.MILLISECONDS))
+                .whenComplete((appliedIndex, error) -> {
+                    // If the wait revealed a membership change, the old voters' replies prove nothing.
+                    if (error == null && voterSets.equals(replica.getVoterSets())) {
+                        round.complete(appliedIndex);
+                    } else {
+                        schedule(() -> attempt(round), RETRY_INTERVAL);
+                    }
+                });
+        return target.exceptionallyCompose(_ -> round.thenApply(_ -> TermIndex.INITIAL_VALUE));
+    }
+
+    private CompletableFuture<TermIndex> readQuorum(List<List<LogPeer>> voterSets) {
+        ReplicaStatus localStatus = replica.getStatus();
+        if (!localStatus.getIsReady()) {
+            return CompletableFuture.failedFuture(new LogUnavailableException("The replica is catching up"));
+        }
+        List<LogPeer> others = voterSets.stream()
+                .flatMap(List::stream)
+                .filter(peer -> !peer.nodeId().equals(options.nodeId()))
+                .distinct()
+                .toList();
+        var tally = new Tally(voterSets, others.size() + 1);
+        tally.add(localStatus);
+        for (LogPeer peer : others) {
+            peers.getStatus(peer, getTimeout().dividedBy(2)).whenComplete((status, _) -> tally.add(status));
+        }
+        return tally.highestEntry;
+    }
+
+    private Duration getTimeout() {
+        return options.tuning().barrierTimeout();
+    }
+
+    private void schedule(Runnable task, Duration delay) {
+        CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, executor)
+                .execute(task);
+    }
+
+    /** Collects one round's replies. A replica that has not caught up since its start does not count. */
+    private static final class Tally {
+        final CompletableFuture<TermIndex> highestEntry = new CompletableFuture<>();
+        private final List<List<LogPeer>> voterSets;
+        private final Map<String, TermIndex> lastEntries = new HashMap<>();
+        private int outstandingCount;
+
+        Tally(List<List<LogPeer>> voterSets, int replyCount) {
+            this.voterSets = voterSets;
+            outstandingCount = replyCount;
+        }
+
+        synchronized void add(@Nullable ReplicaStatus status) {
+            outstandingCount--;
+            if (status != null && status.getIsReady()) {
+                lastEntries.put(status.getNodeId(), RatisTypes.getLastEntry(status));
+            }
+            if (voterSets.stream().allMatch(this::hasMajority)) {
+                highestEntry.complete(Collections.max(lastEntries.values()));
+            } else if (outstandingCount == 0) {
+                highestEntry.completeExceptionally(new LogUnavailableException("No majority answered"));
+            }
+        }
+
+        private boolean hasMajority(List<LogPeer> voters) {
+            return voters.stream()
+                            .filter(voter -> lastEntries.containsKey(voter.nodeId()))
+                            .count()
+                    > voters.size() / 2;
+        }
+    }
+}

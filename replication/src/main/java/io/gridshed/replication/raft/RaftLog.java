@@ -1,0 +1,404 @@
+package io.gridshed.replication.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.Leadership;
+import io.gridshed.replication.LeadershipListener;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.LogStatus;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link ReplicatedLog} on Apache Ratis. */
+public final class RaftLog implements ReplicatedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+    private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final long NOT_LEADING = -1;
+
+    private final LogOptions options;
+    private final ReplicaDirectory directory;
+    private final VoteFilter voteFilter = new VoteFilter();
+    private final Leadership leadership = new Leadership();
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final AtomicBoolean isStopped = new AtomicBoolean();
+    private final AtomicBoolean isSendScheduled = new AtomicBoolean();
+    private final ProposalTracker proposals;
+    private final StateMachineAdapter adapter;
+    private final GuardedTransport transport;
+    private final RaftServer server;
+    private final LocalReplica replica;
+    private final PeerClient peers;
+    private final QuorumBarrier barrier;
+    private final Thread catchUpThread;
+
+    /** Runs barrier rounds, timeouts and leadership listeners. */
+    private final ScheduledThreadPoolExecutor timerThread;
+
+    /** Submits proposals, which blocks while the disk is behind. */
+    private final ScheduledThreadPoolExecutor senderThread;
+
+    /** Replaces stalled connections, which blocks for seconds. */
+    private final ScheduledThreadPoolExecutor reconnectThread;
+
+    private volatile boolean isStarted;
+    private long ledTerm = NOT_LEADING;
+
+    /**
+     * Prepares the empty {@code options.directory()} for a founding member of a new group. Without this call on a
+     * majority of the voters, replicas on empty directories only wait to catch up from an existing group.
+     */
+    public static void createGroup(LogOptions options) {
+        try {
+            ReplicaDirectory directory = openDirectory(options);
+            checkArgument(
+                    MoreFiles.listFiles(directory.getRoot()).isEmpty(),
+                    "Cannot create log %s: directory=%s is not empty",
+                    options.groupName(),
+                    options.directory());
+            directory.markInitialized();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Lets the stopped replica trust its own disk at its next start, instead of waiting for peers that will never
+     * return. If that disk is old, acknowledged entries can be lost.
+     */
+    public static void acceptDataLoss(LogOptions options) {
+        try {
+            ReplicaDirectory directory = openDirectory(options);
+            checkArgument(directory.isInitialized(), "directory=%s holds no replica", options.directory());
+            directory.markDataLossAccepted();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Restores the newest snapshot into {@code stateMachine} and starts the replica. Does not wait for peers.
+     *
+     * @throws UncheckedIOException if the port is taken, or the directory is locked or corrupt
+     */
+    public static ReplicatedLog start(LogOptions options, StateMachine stateMachine) {
+        // Ratis otherwise calls System.exit when it cannot bind its port.
+        ExitUtils.disableSystemExit();
+        RaftLog log = null;
+        try {
+            log = new RaftLog(options, stateMachine);
+            log.startReplica();
+            return log;
+        } catch (IOException | RuntimeException e) {
+            if (log != null) {
+                log.close();
+            }
+            throw new UncheckedIOException(
+                    "Cannot start log " + options.groupName() + " on port="
+                            + options.getLocalPeer().port() + " in directory=" + options.directory() + ": "
+                            + Throwables.getRootCause(e),
+                    new IOException(e));
+        }
+    }
+
+    private RaftLog(LogOptions options, StateMachine stateMachine) throws IOException {
+        this.options = options;
+        directory = openDirectory(options);
+        timerThread = createExecutor(options.groupName() + "-timer");
+        senderThread = createExecutor(options.groupName() + "-sender");
+        reconnectThread = createExecutor(options.groupName() + "-reconnect");
+        catchUpThread = Thread.ofPlatform()
+                .name(options.groupName() + "-catch-up")
+                .daemon()
+                .unstarted(this::catchUp);
+        proposals = new ProposalTracker(options.groupName(), options.tuning().appendTimeout());
+        var snapshots = new SnapshotStore(directory.getGroupDirectory());
+        adapter =
+                new StateMachineAdapter(stateMachine, options, directory, snapshots, proposals, new AdapterListener());
+
+        var parameters = new Parameters();
+        GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
+        var peerService = new PeerProtocol(options.groupName()).createService(this::getReplica);
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.addService(peerService));
+        transport = new GuardedTransport(new GrpcFactory(parameters), voteFilter, directory, snapshots);
+        parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
+
+        // A voter on an empty directory learns the membership from a leader, so it can never found a group.
+        List<RaftPeer> initialPeers =
+                directory.isInitialized() || !options.getLocalPeer().isVoter()
+                        ? options.peers().stream().map(RatisTypes::toRaftPeer).toList()
+                        : List.of();
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(options.nodeId()))
+                .setGroup(RaftGroup.valueOf(RatisTypes.toGroupId(options.groupName()), initialPeers))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.createProperties(options, directory.getRoot()))
+                .setParameters(parameters)
+                .setStateMachine(adapter)
+                .build();
+        replica = new LocalReplica(server, options, directory, snapshots, this::isReady);
+        peers = new PeerClient(options);
+        barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
+    }
+
+    private void startReplica() throws IOException {
+        server.start();
+        replica.checkLogIsContiguous();
+        if (directory.consumeDataLossAcceptance()) {
+            LOG.warn(
+                    "Node {} trusts its copy of log {} at an operator's request",
+                    options.nodeId(),
+                    options.groupName());
+            ReplicaStatus status = replica.getStatus();
+            voteFilter.updateBounds(new RestartRule.Bounds(status.getTerm(), RatisTypes.getLastEntry(status)));
+        }
+        isStarted = true;
+        schedule(timerThread, TICK_INTERVAL, this::runTick);
+        schedule(
+                reconnectThread,
+                Duration.ofSeconds(1),
+                () -> transport
+                        .getAppenders()
+                        .forEach(appender -> appender.reconnectIfSilent(FOLLOWER_SILENCE_TIMEOUT)));
+        catchUpThread.start();
+    }
+
+    @Override
+    public CompletableFuture<AppliedEntry> append(byte[] entry) {
+        ReplicatedLog.checkEntrySize(entry);
+        return propose(entry);
+    }
+
+    @Override
+    public CompletableFuture<Long> readBarrier() {
+        return isStopped.get()
+                ? CompletableFuture.failedFuture(
+                        new LogUnavailableException("Log " + options.groupName() + " is closed"))
+                : barrier.await();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitReady() {
+        return ready.copy();
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        return new LogStatus(
+                options.nodeId(),
+                isReady(),
+                leadership.isLeader(),
+                replica.findLeader().map(LogPeer::nodeId).orElse(null),
+                replica.getInfo().getCurrentTerm(),
+                adapter.getAppliedPosition().get().getIndex(),
+                replica.getMembers());
+    }
+
+    @Override
+    public void addLeadershipListener(LeadershipListener listener) {
+        leadership.addListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership() {
+        return replica.getInfo().isLeader()
+                ? CompletableFuture.completedFuture(transport.getAppenders())
+                        .thenComposeAsync(replica::transferLeadership, senderThread)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<LogPeer> members) {
+        checkArgument(members.stream().anyMatch(LogPeer::isVoter), "members=%s has no voter", members);
+        return replica.findLeader()
+                .map(leader -> peers.changeMembers(leader, members))
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new LogUnavailableException("Log " + options.groupName() + " has no leader")));
+    }
+
+    @Override
+    public synchronized void close() {
+        stop();
+        catchUpThread.interrupt();
+        peers.close();
+        // RaftServer.close would release the directory only in the background.
+        replica.close();
+        try {
+            server.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close log {}", options.groupName(), e);
+        }
+        List.of(timerThread, senderThread, reconnectThread).forEach(ThreadPoolExecutor::shutdown);
+        if (catchUpThread.isAlive() && !catchUpThread.equals(Thread.currentThread())) {
+            Uninterruptibles.joinUninterruptibly(catchUpThread);
+        }
+    }
+
+    private boolean isReady() {
+        return ready.isDone() && !isStopped.get();
+    }
+
+    private LocalReplica getReplica() {
+        if (!isStarted || isStopped.get()) {
+            throw new LogUnavailableException("Log " + options.groupName() + " is not running");
+        }
+        return replica;
+    }
+
+    private void catchUp() {
+        try {
+            new CatchUp(options, replica, peers, voteFilter).run(() -> propose(null));
+            directory.markInitialized();
+            LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
+            ready.complete(null);
+            timerThread.execute(this::updateLeadership);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private CompletableFuture<AppliedEntry> propose(byte @Nullable [] payload) {
+        CompletableFuture<AppliedEntry> result = proposals.add(payload);
+        scheduleSend();
+        return result;
+    }
+
+    private void scheduleSend() {
+        if (isStarted && isSendScheduled.compareAndSet(false, true)) {
+            senderThread.execute(() -> runGuarded(this::sendProposals));
+        }
+    }
+
+    private void sendProposals() {
+        isSendScheduled.set(false);
+        long term = replica.getInfo().getCurrentTerm();
+        replica.findLeader()
+                .ifPresent(leader -> proposals.sendQueued(
+                        term,
+                        leader.nodeId().equals(options.nodeId())
+                                ? replica::propose
+                                : entry -> peers.propose(
+                                        leader, entry, options.tuning().appendTimeout())));
+    }
+
+    private void runTick() {
+        if (replica.hasStopped()) {
+            fail(new IllegalStateException("The Raft server stopped after an error or its removal from the group"));
+            return;
+        }
+        updateLeadership();
+        proposals.failExpired();
+        if (proposals.hasQueued()) {
+            scheduleSend();
+        }
+    }
+
+    private void updateLeadership() {
+        long term = isReady() && replica.getInfo().isLeaderReady()
+                ? replica.getInfo().getCurrentTerm()
+                : NOT_LEADING;
+        if (term != ledTerm) {
+            ledTerm = term;
+            // Another node may have led in between, so listeners see the end of every term.
+            leadership.update(false);
+            leadership.update(term != NOT_LEADING);
+        }
+    }
+
+    /** Stops answering. Returns false if the log had already stopped. */
+    private boolean stop() {
+        if (isStopped.getAndSet(true)) {
+            return false;
+        }
+        proposals.close();
+        ready.completeExceptionally(new LogUnavailableException("Log " + options.groupName() + " is closed"));
+        timerThread.execute(this::updateLeadership);
+        return true;
+    }
+
+    /** Closes the replica on a new thread, since the caller may be one that closing waits for. */
+    private void fail(Throwable error) {
+        if (stop()) {
+            LOG.error("Log {} in directory={} has failed", options.groupName(), options.directory(), error);
+            Thread.ofPlatform().name(options.groupName() + "-failure").start(() -> {
+                options.fatalErrorHandler().accept(error);
+                close();
+            });
+        }
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            if (!isStopped.get()) {
+                task.run();
+            }
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void schedule(ScheduledThreadPoolExecutor executor, Duration interval, Runnable task) {
+        var _ = executor.scheduleWithFixedDelay(() -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static ReplicaDirectory openDirectory(LogOptions options) throws IOException {
+        return new ReplicaDirectory(options.directory(), options.groupName(), options.nodeId());
+    }
+
+    /** Returns an executor that discards tasks once it is shut down; their futures end by timeout or on close. */
+    private static ScheduledThreadPoolExecutor createExecutor(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private final class AdapterListener implements StateMachineAdapter.Listener {
+        @Override
+        public void onEntryApplied() {
+            // Wakes the senders so that they announce the new commit index.
+            transport.getAppenders().forEach(FollowerAppender::notifyLogAppender);
+        }
+
+        @Override
+        public void onLeaderChange() {
+            if (isStarted) {
+                scheduleSend();
+                timerThread.execute(() -> runGuarded(RaftLog.this::updateLeadership));
+            }
+        }
+
+        @Override
+        public void onFatalError(Throwable error) {
+            fail(error);
+        }
+    }
+}

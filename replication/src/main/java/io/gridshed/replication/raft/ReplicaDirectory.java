@@ -1,0 +1,102 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.io.MoreFiles;
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** A replica's directory: its marker files, and the directory syncs that Ratis omits. Thread-safe. */
+final class ReplicaDirectory {
+    private static final String INITIALIZED_FILE = "initialized";
+    private static final String ACCEPT_DATA_LOSS_FILE = "accept-data-loss";
+
+    private final Path root;
+    private final Path groupDirectory;
+    private final Path segmentDirectory;
+    private final String markerContent;
+    private volatile boolean isInitialized;
+    private volatile Set<Path> syncedSegmentFiles = Set.of();
+
+    ReplicaDirectory(Path directory, String groupName, String nodeId) throws IOException {
+        root = Files.createDirectories(directory).toRealPath();
+        RaftGroupId groupId = RatisTypes.toGroupId(groupName);
+        groupDirectory = root.resolve(groupId.getUuid().toString());
+        segmentDirectory = groupDirectory.resolve("current");
+        markerContent = "format_version=1 group=" + groupName + " node=" + nodeId;
+        Path marker = root.resolve(INITIALIZED_FILE);
+        isInitialized = Files.exists(marker);
+        String actualContent = isInitialized ? Files.readString(marker).strip() : markerContent;
+        if (!actualContent.equals(markerContent)) {
+            throw new IOException(marker + " has \"" + actualContent + "\", expected \"" + markerContent + "\"");
+        }
+    }
+
+    Path getRoot() {
+        return root;
+    }
+
+    /** Returns the directory that Ratis creates for the group. */
+    Path getGroupDirectory() {
+        return groupDirectory;
+    }
+
+    /** Returns whether group creation prepared this directory, or the replica has caught up in it at least once. */
+    boolean isInitialized() {
+        return isInitialized;
+    }
+
+    void markInitialized() throws IOException {
+        if (!isInitialized) {
+            writeMarker(INITIALIZED_FILE);
+            isInitialized = true;
+        }
+    }
+
+    void markDataLossAccepted() throws IOException {
+        writeMarker(ACCEPT_DATA_LOSS_FILE);
+    }
+
+    /** Returns whether an operator waived the restart rule, and removes the waiver so that it covers one start. */
+    boolean consumeDataLossAcceptance() throws IOException {
+        return Files.deleteIfExists(root.resolve(ACCEPT_DATA_LOSS_FILE));
+    }
+
+    /** Makes the directories that Ratis created at its first start durable. */
+    void syncLayout() throws IOException {
+        for (Path directory : new Path[] {segmentDirectory, groupDirectory, root}) {
+            DurableFiles.sync(directory);
+        }
+    }
+
+    /** Makes the last rename of the term-and-vote file durable. */
+    void syncVote() throws IOException {
+        DurableFiles.sync(segmentDirectory);
+    }
+
+    /** Syncs the segment directory if its entries changed. Listing a few names is far cheaper than a second fsync. */
+    void syncSegmentNames() throws IOException {
+        Set<Path> files = new HashSet<>(MoreFiles.listFiles(segmentDirectory));
+        if (!files.equals(syncedSegmentFiles)) {
+            DurableFiles.sync(segmentDirectory);
+            syncedSegmentFiles = files;
+        }
+    }
+
+    /** Forces the next sync, because a truncation can delete a segment and create another of the same name. */
+    void invalidateSegmentNames() {
+        syncedSegmentFiles = Set.of();
+    }
+
+    private void writeMarker(String name) throws IOException {
+        Path temporary = Files.writeString(root.resolve(name + ".tmp"), markerContent + "\n");
+        DurableFiles.sync(temporary);
+        Files.move(temporary, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(root);
+        DurableFiles.sync(root.resolve(".."));
+    }
+}

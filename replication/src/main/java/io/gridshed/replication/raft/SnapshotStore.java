@@ -1,0 +1,243 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.proto.SnapshotManifest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Snapshots on disk. Each is a directory with a manifest of checksums, and becomes visible by one rename after all its
+ * files are durable. Thread-safe, except that writing and restoring must not overlap.
+ */
+final class SnapshotStore implements StateMachineStorage {
+    private static final int FORMAT_VERSION = 1;
+    private static final String MANIFEST_FILE = "manifest";
+    private static final String DATA_DIRECTORY = "data";
+    private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Ratis sends only files below this directory. */
+    private final Path publishedDirectory;
+
+    private final Path stagingDirectory;
+    private final Path receivingDirectory;
+    private final Path receivedDirectory;
+    private volatile @Nullable Published latest;
+    private volatile @Nullable Timestamp lastTransferTime;
+
+    private record Published(Path directory, SnapshotManifest manifest, SnapshotInfo info) {}
+
+    SnapshotStore(Path groupDirectory) {
+        publishedDirectory = groupDirectory.resolve("sm");
+        stagingDirectory = groupDirectory.resolve("staging");
+        receivingDirectory = groupDirectory.resolve("receiving");
+        receivedDirectory = groupDirectory.resolve("received");
+    }
+
+    /** Removes the remains of interrupted work and finds the newest snapshot. Ratis has locked the directory. */
+    @Override
+    public synchronized void init(RaftStorage storage) throws IOException {
+        DurableFiles.deleteTree(stagingDirectory);
+        DurableFiles.deleteTree(receivingDirectory);
+        Files.createDirectories(publishedDirectory);
+        Path newest = findNewestDirectory();
+        latest = newest == null ? null : load(newest);
+        adoptReceivedSnapshot();
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        Published snapshot = latest;
+        return snapshot == null ? null : snapshot.info();
+    }
+
+    /** Returns the last entry in the newest snapshot, or {@link TermIndex#INITIAL_VALUE}. */
+    TermIndex getLastEntry() {
+        Published snapshot = latest;
+        return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.info().getTermIndex();
+    }
+
+    /** Writes and publishes {@code snapshot}, then deletes older ones. */
+    void write(TermIndex lastEntry, StateMachine.Snapshot snapshot) throws IOException {
+        Path dataDirectory = Files.createDirectories(stagingDirectory.resolve(DATA_DIRECTORY));
+        snapshot.writeTo(dataDirectory);
+        var manifest = SnapshotManifest.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setTerm(lastEntry.getTerm())
+                .setIndex(lastEntry.getIndex());
+        Published previous = latest;
+        Map<Path, SnapshotManifest.File> previousFiles = new HashMap<>();
+        if (previous != null) {
+            previous.manifest().getFilesList().forEach(file -> previousFiles.put(Path.of(file.getPath()), file));
+        }
+        for (Path path : DurableFiles.listTree(dataDirectory)) {
+            Path relativePath = dataDirectory.relativize(path);
+            SnapshotManifest.File previousFile = previousFiles.get(relativePath);
+            if (previous != null
+                    && previousFile != null
+                    && Files.isSameFile(path, resolveFile(previous.directory(), previousFile))) {
+                // A hard link to a file that is already durable and checksummed.
+                manifest.addFiles(previousFile);
+                continue;
+            }
+            DurableFiles.sync(path);
+            if (Files.isRegularFile(path)) {
+                manifest.addFiles(describeFile(path, relativePath.toString()));
+            }
+        }
+        manifest.setCrc32C(computeChecksum(manifest.build()));
+        DurableFiles.sync(Files.write(
+                stagingDirectory.resolve(MANIFEST_FILE), manifest.build().toByteArray()));
+        DurableFiles.sync(stagingDirectory);
+        publish(stagingDirectory);
+        deleteOlderSnapshots();
+    }
+
+    /** Verifies the newest snapshot, if there is one, and restores it. Returns its last entry. */
+    TermIndex restoreInto(StateMachine stateMachine) throws IOException {
+        Published snapshot = latest;
+        if (snapshot == null) {
+            return TermIndex.INITIAL_VALUE;
+        }
+        for (SnapshotManifest.File expected : snapshot.manifest().getFilesList()) {
+            Path path = resolveFile(snapshot.directory(), expected);
+            if (!describeFile(path, expected.getPath()).equals(expected)) {
+                throw new IOException("Snapshot file " + path + " does not match its checksum");
+            }
+        }
+        stateMachine.restoreSnapshot(
+                Files.createDirectories(snapshot.directory().resolve(DATA_DIRECTORY)));
+        deleteOlderSnapshots();
+        return snapshot.info().getTermIndex();
+    }
+
+    /** Syncs a completely received snapshot, which Ratis does not do before it discards the log. */
+    void syncReceivingDirectory() throws IOException {
+        DurableFiles.syncTree(receivingDirectory);
+    }
+
+    /** Publishes the snapshot that Ratis has received from the leader, if there is one. */
+    synchronized void adoptReceivedSnapshot() throws IOException {
+        if (!Files.exists(receivedDirectory)) {
+            return;
+        }
+        for (Path directory : MoreFiles.listFiles(receivedDirectory)) {
+            // Ratis adds a digest file beside each file. State machines must see only their own.
+            Set<Path> expectedFiles = new HashSet<>();
+            load(directory).info().getFiles().forEach(file -> expectedFiles.add(file.getPath()));
+            for (Path path : DurableFiles.listTree(directory)) {
+                if (Files.isRegularFile(path) && !expectedFiles.contains(path)) {
+                    Files.delete(path);
+                }
+            }
+            publish(directory);
+        }
+        Files.delete(receivedDirectory);
+        DurableFiles.deleteTree(receivingDirectory);
+    }
+
+    void recordTransferProgress() {
+        lastTransferTime = Timestamp.currentTime();
+    }
+
+    /** Returns whether a follower is receiving the newest snapshot, which a newer one would delete. */
+    boolean isTransferActive() {
+        Timestamp time = lastTransferTime;
+        return time != null && time.elapsedTimeMs() < TRANSFER_IDLE_TIMEOUT.toMillis();
+    }
+
+    @Override
+    public File getSnapshotDir() {
+        return receivedDirectory.toFile();
+    }
+
+    @Override
+    public File getTmpDir() {
+        return receivingDirectory.toFile();
+    }
+
+    @Override
+    public void format() {}
+
+    @Override
+    public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+
+    private synchronized void publish(Path directory) throws IOException {
+        long index = load(directory).manifest().getIndex();
+        if (index <= getLastEntry().getIndex()) {
+            DurableFiles.deleteTree(directory);
+            return;
+        }
+        Path target = publishedDirectory.resolve("snapshot-%019d".formatted(index));
+        Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(publishedDirectory);
+        latest = load(target);
+    }
+
+    private synchronized void deleteOlderSnapshots() throws IOException {
+        Path newest = findNewestDirectory();
+        for (Path directory : MoreFiles.listFiles(publishedDirectory)) {
+            if (!directory.equals(newest)) {
+                DurableFiles.deleteTree(directory);
+            }
+        }
+    }
+
+    private @Nullable Path findNewestDirectory() throws IOException {
+        return MoreFiles.listFiles(publishedDirectory).stream()
+                .max(Path::compareTo)
+                .orElse(null);
+    }
+
+    private static Published load(Path directory) throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        var manifest = SnapshotManifest.parseFrom(Files.readAllBytes(manifestFile));
+        if (manifest.getFormatVersion() != FORMAT_VERSION || manifest.getCrc32C() != computeChecksum(manifest)) {
+            throw new IOException(manifestFile + " is corrupt or not of formatVersion=" + FORMAT_VERSION);
+        }
+        List<FileInfo> files = new ArrayList<>();
+        manifest.getFilesList().forEach(file -> files.add(new FileInfo(resolveFile(directory, file), null)));
+        files.add(new FileInfo(manifestFile, null));
+        return new Published(
+                directory, manifest, new FileListSnapshotInfo(files, manifest.getTerm(), manifest.getIndex()));
+    }
+
+    private static int computeChecksum(SnapshotManifest manifest) {
+        return Hashing.crc32c()
+                .hashBytes(manifest.toBuilder().clearCrc32C().build().toByteArray())
+                .asInt();
+    }
+
+    private static Path resolveFile(Path snapshotDirectory, SnapshotManifest.File file) {
+        return snapshotDirectory.resolve(DATA_DIRECTORY).resolve(file.getPath());
+    }
+
+    private static SnapshotManifest.File describeFile(Path path, String relativePath) throws IOException {
+        return SnapshotManifest.File.newBuilder()
+                .setPath(relativePath)
+                .setSizeBytes(Files.size(path))
+                .setCrc32C(MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt())
+                .build();
+    }
+}

@@ -1,0 +1,219 @@
+package io.gridshed.replication.raft;
+
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+
+/** Drives a {@link StateMachine} from Ratis: unwraps entries, completes proposals and takes snapshots. */
+final class StateMachineAdapter extends BaseStateMachine {
+    private static final byte[] NO_RESULT = {};
+
+    private final StateMachine stateMachine;
+    private final LogOptions options;
+    private final ReplicaDirectory directory;
+    private final SnapshotStore snapshots;
+    private final ProposalTracker proposals;
+    private final Listener listener;
+    private final AppliedPosition appliedPosition = new AppliedPosition();
+    private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
+    private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
+    private long entryCountSinceSnapshot;
+    private long bytesSinceSnapshot;
+
+    /** Callbacks on threads of Ratis, which may hold its locks. They must not block. */
+    interface Listener {
+        void onEntryApplied();
+
+        void onLeaderChange();
+
+        void onFatalError(Throwable error);
+    }
+
+    StateMachineAdapter(
+            StateMachine stateMachine,
+            LogOptions options,
+            ReplicaDirectory directory,
+            SnapshotStore snapshots,
+            ProposalTracker proposals,
+            Listener listener) {
+        this.stateMachine = stateMachine;
+        this.options = options;
+        this.directory = directory;
+        this.snapshots = snapshots;
+        this.proposals = proposals;
+        this.listener = listener;
+    }
+
+    AppliedPosition getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        snapshots.init(storage);
+        directory.syncLayout();
+        advance(snapshots.restoreInto(stateMachine));
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            ByteBuffer data = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+            Envelope envelope = Envelope.decode(data);
+            boolean isValid = envelope.term() == entry.getTerm();
+            byte[] result = NO_RESULT;
+            if (isValid && envelope.hasPayload()) {
+                byte[] payload = new byte[data.remaining()];
+                data.get(payload);
+                result = stateMachine.apply(entry.getIndex(), payload);
+                entryCountSinceSnapshot++;
+                bytesSinceSnapshot += payload.length;
+            }
+            advance(TermIndex.valueOf(entry));
+            if (isValid) {
+                proposals.complete(envelope, new AppliedEntry(entry.getIndex(), result));
+            }
+            startSnapshotIfDue();
+            return CompletableFuture.completedFuture(Message.EMPTY);
+        } catch (RuntimeException | Error e) {
+            listener.onFatalError(e);
+            throw e;
+        }
+    }
+
+    /** Ratis calls this for its own entries, such as the one that begins each term. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        advance(TermIndex.valueOf(term, index));
+    }
+
+    private void advance(TermIndex entry) {
+        setLastAppliedTermIndex(entry);
+        listener.onEntryApplied();
+        if (proposals.advanceAppliedTerm(entry.getTerm())) {
+            listener.onLeaderChange();
+        }
+        appliedPosition.advance(entry);
+    }
+
+    private void startSnapshotIfDue() {
+        boolean isDue = entryCountSinceSnapshot >= options.tuning().snapshotEntryCount()
+                || bytesSinceSnapshot >= options.tuning().snapshotBytes();
+        if (!isDue || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
+            return;
+        }
+        entryCountSinceSnapshot = 0;
+        bytesSinceSnapshot = 0;
+        TermIndex lastEntry = appliedPosition.get();
+        StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
+        snapshotWrite = CompletableFuture.runAsync(
+                () -> writeSnapshot(lastEntry, snapshot),
+                Thread.ofPlatform().name(options.groupName() + "-snapshot").daemon()::start);
+    }
+
+    private void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot) {
+        try {
+            long previousIndex = snapshots.getLastEntry().getIndex();
+            snapshots.write(lastEntry, snapshot);
+            // The entries since the previous snapshot stay, so that a follower slightly behind needs no snapshot.
+            var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(previousIndex);
+        } catch (IOException | RuntimeException | Error e) {
+            listener.onFatalError(e);
+        }
+    }
+
+    /** Ratis calls this when a snapshot has arrived completely, before it discards the log. */
+    @Override
+    public void pause() {
+        try {
+            snapshots.syncReceivingDirectory();
+        } catch (IOException e) {
+            listener.onFatalError(e);
+            throw new UncheckedIOException(e);
+        }
+        lifeCycleState = LifeCycle.State.PAUSED;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        try {
+            snapshotWrite.join();
+            snapshots.adoptReceivedSnapshot();
+            TermIndex lastEntry = snapshots.restoreInto(stateMachine);
+            proposals.failInFlight();
+            entryCountSinceSnapshot = 0;
+            bytesSinceSnapshot = 0;
+            advance(lastEntry);
+            lifeCycleState = LifeCycle.State.RUNNING;
+        } catch (IOException | RuntimeException e) {
+            listener.onFatalError(e);
+            throw e;
+        }
+    }
+
+    /** The log writer calls this before each fsync of entries, and waits for the result. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            directory.syncSegmentNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            listener.onFatalError(e);
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        directory.invalidateSegmentNames();
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        listener.onFatalError(cause);
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId newLeaderId) {
+        listener.onLeaderChange();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        listener.onLeaderChange();
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return lifeCycleState;
+    }
+
+    @Override
+    public void close() {
+        snapshotWrite.join();
+    }
+}

@@ -1,0 +1,65 @@
+package io.gridshed.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps each entry, without trailing padding, as a line of text, and returns the number of lines. */
+final class ListStateMachine implements StateMachine {
+    static final String INVALID_ENTRY = "invalid";
+
+    private final List<String> values = new ArrayList<>();
+    private int restoreCount;
+    private int captureCount;
+    private volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
+
+    @Override
+    public synchronized byte[] apply(long index, byte[] entry) {
+        String value = new String(entry, UTF_8).strip();
+        if (value.equals(INVALID_ENTRY)) {
+            throw new IllegalStateException("Cannot apply index=" + index);
+        }
+        values.add(value);
+        return Integer.toString(values.size()).getBytes(UTF_8);
+    }
+
+    @Override
+    public synchronized Snapshot captureSnapshot() {
+        captureCount++;
+        List<String> copy = getValues();
+        return directory -> {
+            snapshotPermission.join();
+            Files.write(Files.createDirectory(directory.resolve("nested")).resolve("values"), copy);
+        };
+    }
+
+    @Override
+    public synchronized void restoreSnapshot(Path directory) throws IOException {
+        restoreCount++;
+        values.clear();
+        values.addAll(Files.readAllLines(directory.resolve("nested/values")));
+    }
+
+    /** Blocks snapshot writes until {@code permission} completes. */
+    void delaySnapshotsUntil(CompletableFuture<Void> permission) {
+        snapshotPermission = permission;
+    }
+
+    synchronized List<String> getValues() {
+        return List.copyOf(values);
+    }
+
+    synchronized int getRestoreCount() {
+        return restoreCount;
+    }
+
+    synchronized int getCaptureCount() {
+        return captureCount;
+    }
+}

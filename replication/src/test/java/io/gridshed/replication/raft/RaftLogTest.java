@@ -1,0 +1,172 @@
+package io.gridshed.replication.raft;
+
+import static io.gridshed.replication.raft.TestGroup.awaitCondition;
+import static io.gridshed.replication.raft.TestGroup.getResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void appendsAndReadsOnEveryNode() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            List<String> expected = new ArrayList<>();
+            for (int node = 0; node < 3; node++) {
+                expected.add("from " + node);
+                AppliedEntry entry = group.append(node, expected.getLast());
+
+                assertThat(entry.result()).asString(UTF_8).isEqualTo(Integer.toString(expected.size()));
+                assertThat(group.getStateMachine(node).getValues()).isEqualTo(expected);
+                assertThat(group.read((node + 1) % 3)).isEqualTo(expected);
+            }
+
+            int follower = (group.awaitLeader() + 1) % 3;
+            group.append(follower, "x" + " ".repeat(ReplicatedLog.MAX_ENTRY_BYTES - 1));
+            assertThat(group.read(0)).endsWith("x");
+            assertThatThrownBy(() -> group.getLog(0).append(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1]))
+                    .hasMessageContaining("MAX_ENTRY_BYTES");
+        }
+    }
+
+    @Test
+    void appliesEachEntryOnceAcrossLeadershipTransferAndLeaderLoss() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            int firstLeader = group.awaitLeader();
+            List<Boolean> notifications = new CopyOnWriteArrayList<>();
+            group.getLog(firstLeader).addLeadershipListener(notifications::add);
+            List<String> expected = new ArrayList<>();
+            List<CompletableFuture<AppliedEntry>> appends = new ArrayList<>();
+            Runnable appendSeveral = () -> {
+                for (int i = 0; i < 20; i++) {
+                    expected.add("value " + expected.size());
+                    appends.add(
+                            group.getLog(firstLeader).append(expected.getLast().getBytes(UTF_8)));
+                }
+            };
+
+            appendSeveral.run();
+            awaitCondition().ignoreExceptions().until(() -> {
+                appendSeveral.run();
+                getResult(group.getLog(firstLeader).transferLeadership());
+                return notifications.contains(false) && group.awaitLeader() != firstLeader;
+            });
+            int secondLeader = awaitCondition().until(group::awaitLeader, leader -> leader != firstLeader);
+            appendSeveral.run();
+            group.stop(secondLeader);
+            appendSeveral.run();
+
+            appends.forEach(TestGroup::getResult);
+            assertThat(group.read(firstLeader)).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(notifications).startsWith(true, false);
+        }
+    }
+
+    /** With the linearizable reads of Ratis, or a check of {@code isLeader}, the first barrier would succeed. */
+    @Test
+    void refusesBarrierOnLeaderWithoutMajority() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            int leader = group.awaitLeader();
+            group.append(leader, "a");
+            group.read(leader);
+
+            group.stop((leader + 1) % 3, (leader + 2) % 3);
+
+            assertThatThrownBy(() -> getResult(group.getLog(leader).readBarrier()))
+                    .hasCauseInstanceOf(LogUnavailableException.class);
+        }
+    }
+
+    @Test
+    void barriersAppendNothing() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            long index = group.append(0, "a").index();
+
+            for (int i = 0; i < 20; i++) {
+                assertThat(getResult(group.getLog(0).readBarrier())).isEqualTo(index);
+            }
+            assertThat(group.append(0, "b").index()).isEqualTo(index + 1);
+        }
+    }
+
+    @Test
+    void replacesLostVoterUnderNewIdAndAddsNonVoter() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            group.append(0, "before");
+            group.stop(2);
+            int replacement = group.addPeer(true);
+            int nonVoter = group.addPeer(false);
+            group.start(replacement, nonVoter);
+
+            var members =
+                    List.of(group.getPeer(0), group.getPeer(1), group.getPeer(replacement), group.getPeer(nonVoter));
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> getResult(group.getLog(0).changeMembers(members)) == null);
+            group.awaitReady(replacement, nonVoter);
+            group.stop(0);
+            group.append(nonVoter, "after");
+
+            assertThat(group.read(replacement)).containsExactly("before", "after");
+            assertThat(group.read(nonVoter)).containsExactly("before", "after");
+            assertThat(group.getLog(1).getStatus().members()).isEqualTo(members);
+        }
+    }
+
+    @Test
+    void stopsWhenStateMachineThrows() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            assertThatThrownBy(() -> group.append(0, ListStateMachine.INVALID_ENTRY))
+                    .hasMessageContaining("closed");
+
+            awaitCondition().until(() -> group.getFatalError(0) != null);
+            assertThat(group.getFatalError(0)).hasMessageContaining("Cannot apply");
+            assertThatThrownBy(() -> getResult(group.getLog(0).readBarrier()))
+                    .hasCauseInstanceOf(LogUnavailableException.class);
+        }
+    }
+
+    @Test
+    void refusesPeerWithForeignCertificate() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            LogOptions member = group.getOptions(0);
+            LogOptions.TlsFiles foreign = TestCertificates.create(directory.resolve("foreign"));
+            var stranger = new LogOptions(
+                    member.groupName(),
+                    member.nodeId(),
+                    member.peers(),
+                    member.bindHost(),
+                    member.directory(),
+                    new LogOptions.TlsFiles(
+                            foreign.certificate(),
+                            foreign.privateKey(),
+                            member.tlsFiles().caCertificate()),
+                    member.tuning(),
+                    member.fatalErrorHandler());
+
+            try (var memberClient = new PeerClient(member);
+                    var strangerClient = new PeerClient(stranger)) {
+                assertThat(getResult(memberClient.getStatus(group.getPeer(0), TestGroup.TIMEOUT))
+                                .getIsReady())
+                        .isTrue();
+                assertThatThrownBy(() -> getResult(strangerClient.getStatus(group.getPeer(0), TestGroup.TIMEOUT)))
+                        .hasMessageContaining("UNAVAILABLE");
+            }
+        }
+    }
+}

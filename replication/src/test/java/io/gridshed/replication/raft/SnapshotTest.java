@@ -1,0 +1,135 @@
+package io.gridshed.replication.raft;
+
+import static io.gridshed.replication.raft.TestGroup.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotTest {
+    private static final String PADDING = " ".repeat(1 << 20);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void compactsLogAndRefillsErasedDiskFromSnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
+            List<String> expected = appendUntilCompacted(group, 3);
+            int follower = (group.awaitLeader() + 1) % 3;
+            group.stop(follower);
+            group.eraseDisk(follower);
+
+            group.start(follower);
+            assertThat(group.read(follower)).isEqualTo(expected);
+            assertThat(group.getStateMachine(follower).getRestoreCount()).isPositive();
+
+            group.stop(0, 1, 2);
+            group.start(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                assertThat(group.read(node)).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void appliesEntriesWhileSnapshotIsWritten() throws IOException {
+        try (var group = new TestGroup(directory, 1, 2).createAndStart()) {
+            var permission = new CompletableFuture<Void>();
+            group.getStateMachine(0).delaySnapshotsUntil(permission);
+            try {
+                List.of("a", "b", "c", "d", "e").forEach(value -> group.append(0, value));
+                assertThat(group.getStateMachine(0).getCaptureCount()).isEqualTo(1);
+            } finally {
+                permission.complete(null);
+            }
+            group.stop(0);
+
+            group.start(0);
+
+            assertThat(group.getStateMachine(0).getRestoreCount()).isEqualTo(1);
+            assertThat(group.read(0)).containsExactly("a", "b", "c", "d", "e");
+        }
+    }
+
+    @Test
+    void refusesToStartOnCorruptOrMissingSnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 1, 4).createAndStart()) {
+            appendUntilCompacted(group, 1);
+            group.stop(0);
+
+            Path values = findFile(group, 0, "values").orElseThrow();
+            replaceText(values, "value 1", "value 9");
+            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("does not match its checksum");
+
+            DurableFiles.deleteTree(values.getParent().getParent().getParent());
+            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("snapshotIndex=-1");
+        }
+    }
+
+    @Test
+    void refusesToStartOnCorruptLogEntry() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            group.append(0, "cancel E1");
+            group.stop(0);
+
+            replaceText(findFile(group, 0, "log_inprogress_0").orElseThrow(), "cancel E1", "cancel E2");
+
+            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("checksum");
+        }
+    }
+
+    @Test
+    void stopsWhenSnapshotCannotBeWritten() throws IOException {
+        try (var group = new TestGroup(directory, 1, 1).createAndStart()) {
+            group.getStateMachine(0)
+                    .delaySnapshotsUntil(CompletableFuture.failedFuture(new IOException("No space left")));
+
+            group.append(0, "a");
+
+            awaitCondition().until(() -> group.getFatalError(0) != null);
+            assertThat(group.getFatalError(0)).hasMessageContaining("No space left");
+            assertThat(group.getLog(0).getStatus().isReady()).isFalse();
+        }
+    }
+
+    /** Appends until every node has deleted its first log segment, and returns the values. */
+    private static List<String> appendUntilCompacted(TestGroup group, int nodeCount) {
+        List<String> values = new ArrayList<>();
+        awaitCondition().ignoreException(UncheckedIOException.class).until(() -> {
+            values.add("value " + values.size());
+            group.append(0, values.getLast() + PADDING);
+            for (int node = 0; node < nodeCount; node++) {
+                if (findFile(group, node, "log_0-").isPresent()
+                        || findFile(group, node, "log_inprogress_0").isPresent()) {
+                    return false;
+                }
+            }
+            return true;
+        });
+        return values;
+    }
+
+    private static Optional<Path> findFile(TestGroup group, int node, String prefix) throws IOException {
+        return DurableFiles.listTree(group.getDirectory(node)).stream()
+                .filter(path -> path.getFileName().toString().startsWith(prefix))
+                .findFirst();
+    }
+
+    private static void replaceText(Path file, String target, String replacement) throws IOException {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        assertThat(content.contains(target)).isTrue();
+        Files.writeString(file, content.replace(target, replacement), StandardCharsets.ISO_8859_1);
+    }
+}

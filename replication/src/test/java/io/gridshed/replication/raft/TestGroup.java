@@ -1,0 +1,187 @@
+package io.gridshed.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+
+/** Replicas in this process, on real sockets with mutual TLS and real directories. A node is its index. */
+final class TestGroup implements AutoCloseable {
+    static final String HOST = "127.0.0.1";
+    static final String GROUP_NAME = "test";
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final Path root;
+    private final LogOptions.TlsFiles tlsFiles;
+    private final LogOptions.Tuning tuning;
+    private final List<LogPeer> peers = new ArrayList<>();
+    private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
+    private final Map<Integer, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
+    private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
+
+    TestGroup(Path root, int voterCount, long snapshotEntryCount) throws IOException {
+        this.root = root;
+        tlsFiles = TestCertificates.create(root.resolve("tls"));
+        tuning = new LogOptions.Tuning(
+                LogOptions.Tuning.CONTROL.electionTimeout(),
+                TIMEOUT,
+                LogOptions.Tuning.CONTROL.barrierTimeout(),
+                snapshotEntryCount,
+                Long.MAX_VALUE);
+        for (int node = 0; node < voterCount; node++) {
+            addPeer(true);
+        }
+    }
+
+    /** Returns a created, running and ready group that takes no snapshots. */
+    static TestGroup startVoters(Path root, int voterCount) throws IOException {
+        return new TestGroup(root, voterCount, Long.MAX_VALUE).createAndStart();
+    }
+
+    static ConditionFactory awaitCondition() {
+        return await().atMost(TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(20));
+    }
+
+    static <T> T getResult(CompletableFuture<T> future) {
+        return future.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    }
+
+    TestGroup createAndStart() {
+        int[] nodes = IntStream.range(0, peers.size()).toArray();
+        IntStream.of(nodes).forEach(node -> RaftLog.createGroup(getOptions(node)));
+        start(nodes);
+        awaitReady(nodes);
+        return this;
+    }
+
+    /** Adds a node to the configuration of later starts, and returns it. */
+    int addPeer(boolean isVoter) {
+        peers.add(new LogPeer("n" + peers.size(), HOST, findFreePort(), isVoter));
+        return peers.size() - 1;
+    }
+
+    LogPeer getPeer(int node) {
+        return peers.get(node);
+    }
+
+    LogOptions getOptions(int node) {
+        return new LogOptions(
+                GROUP_NAME,
+                getPeer(node).nodeId(),
+                peers,
+                HOST,
+                getDirectory(node),
+                tlsFiles,
+                tuning,
+                error -> fatalErrors.put(node, error));
+    }
+
+    Path getDirectory(int node) {
+        return root.resolve("n" + node);
+    }
+
+    void start(int... nodes) {
+        for (int node : nodes) {
+            stateMachines.put(node, new ListStateMachine());
+            logs.put(node, RaftLog.start(getOptions(node), getStateMachine(node)));
+        }
+    }
+
+    void awaitReady(int... nodes) {
+        IntStream.of(nodes).forEach(node -> getResult(getLog(node).awaitReady()));
+    }
+
+    void stop(int... nodes) {
+        IntStream.of(nodes).parallel().forEach(node -> logs.remove(node).close());
+    }
+
+    ReplicatedLog getLog(int node) {
+        return logs.get(node);
+    }
+
+    ListStateMachine getStateMachine(int node) {
+        return stateMachines.get(node);
+    }
+
+    Throwable getFatalError(int node) {
+        return fatalErrors.get(node);
+    }
+
+    int awaitLeader() {
+        Callable<Integer> findLeader = () -> logs.keySet().stream()
+                .filter(node -> getLog(node).getStatus().isLeader())
+                .findFirst()
+                .orElse(null);
+        return awaitCondition().until(findLeader, Objects::nonNull);
+    }
+
+    AppliedEntry append(int node, String value) {
+        return getResult(getLog(node).append(value.getBytes(UTF_8)));
+    }
+
+    /** Returns the node's state after a read barrier, which it repeats while the log is unavailable. */
+    List<String> read(int node) {
+        awaitCondition()
+                .ignoreExceptionsMatching(error -> error.getCause() instanceof LogUnavailableException)
+                .until(() -> getResult(getLog(node).readBarrier()) >= 0);
+        return getStateMachine(node).getValues();
+    }
+
+    void eraseDisk(int node) throws IOException {
+        DurableFiles.deleteTree(getDirectory(node));
+    }
+
+    /** Copies the stopped node's directory, for {@link #rollBackDisk}. */
+    void saveDisk(int node) throws IOException {
+        Path source = getDirectory(node);
+        for (Path path : DurableFiles.listTree(source)) {
+            Files.copy(path, root.resolve("saved" + node).resolve(source.relativize(path)));
+        }
+    }
+
+    void rollBackDisk(int node) throws IOException {
+        eraseDisk(node);
+        Files.move(root.resolve("saved" + node), getDirectory(node));
+    }
+
+    @Override
+    public void close() {
+        stop(logs.keySet().stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    /** Searches below the ephemeral range, where no outbound connection takes a port while its node is stopped. */
+    private int findFreePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                if (peers.stream().noneMatch(peer -> peer.port() == port)) {
+                    return socket.getLocalPort();
+                }
+            } catch (IOException _) {
+                // The port is taken.
+            }
+        }
+    }
+}
