@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
-/** Converts device bitmaps to and from the bytes that protobuf messages hold. */
+/** Filters device bitmaps, and converts them to and from the bytes that protobuf messages hold. */
 public final class Bitmaps {
     private Bitmaps() {}
 
@@ -31,5 +33,17 @@ public final class Bitmaps {
             }
         }
         return bitmap;
+    }
+
+    /** Returns a new bitmap of the elements that pass {@code filter}. */
+    public static RoaringBitmap filterBitmap(RoaringBitmap bitmap, IntPredicate filter) {
+        RoaringBitmapWriter<RoaringBitmap> writer =
+                RoaringBitmapWriter.writer().constantMemory().get();
+        bitmap.forEach((int element) -> {
+            if (filter.test(element)) {
+                writer.add(element);
+            }
+        });
+        return writer.get();
     }
 }

@@ -4,7 +4,8 @@ import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 
 /**
- * An event's specification and phase from {@code logIndex} on. Each delivery, cancel and phase change adds one.
+ * An event's specification and phase from {@code logIndex} on. Each delivery, cancel, phase change and renewal adds
+ * one.
  *
  * @param cancelMillis when the event was first cancelled, or 0
  */

@@ -1,6 +1,5 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.proto.EventPhase;
@@ -89,8 +88,40 @@ public record RegionEvent(
                 selected));
     }
 
+    /**
+     * Returns when the curtailment that this event gave a device at {@code logIndex} expires. This is an upper bound if
+     * the device's program has a duration limit, or if renewals were suspended.
+     */
+    public long getExpiryMillis(int deviceIndex, long logIndex) {
+        EventRevision revision =
+                revisions.get(Math.max(0, countUpTo(revisions, EventRevision::logIndex, logIndex) - 1));
+        int changeCount = countUpTo(changes, AssignmentChange::logIndex, logIndex);
+        long leaseStartMillis = changeCount == 0
+                ? revision.timeMillis()
+                : Math.max(revision.timeMillis(), changes.get(changeCount - 1).timeMillis());
+        EventSpec spec = revision.spec();
+        return Math.min(
+                DeviceOffsets.getLeaseEndMillis(spec.getEventId(), deviceIndex, leaseStartMillis),
+                DeviceOffsets.getRestoreMillis(
+                        spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis()));
+    }
+
     private static <T> List<T> getPrefix(List<T> elements, ToLongFunction<T> getLogIndex, long controlIndex) {
-        int firstLaterIndex = Iterables.indexOf(elements, element -> getLogIndex.applyAsLong(element) > controlIndex);
-        return firstLaterIndex < 0 ? elements : elements.subList(0, firstLaterIndex);
+        return elements.subList(0, countUpTo(elements, getLogIndex, controlIndex));
+    }
+
+    /** Returns, by binary search, the number of elements whose log index is at most {@code controlIndex}. */
+    private static <T> int countUpTo(List<T> elements, ToLongFunction<T> getLogIndex, long controlIndex) {
+        int low = 0;
+        int high = elements.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getLogIndex.applyAsLong(elements.get(middle)) <= controlIndex) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 }

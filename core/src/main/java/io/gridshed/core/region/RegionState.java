@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -40,6 +41,9 @@ public interface RegionState {
      * higher priority. The event's own assigned devices are included. This scans the registry.
      */
     RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis);
+
+    /** Returns the program with this name, or one without limits if none is defined. */
+    Program getProgram(String name);
 
     void addListener(RegionListener listener);
 }

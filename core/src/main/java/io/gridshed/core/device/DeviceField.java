@@ -1,0 +1,25 @@
+package io.gridshed.core.device;
+
+/** The columns of a {@link DeviceTable}. Snapshots store ordinals, so new constants go last. */
+public enum DeviceField {
+    /** 1 or 0. */
+    IS_OWNED,
+    /** The ordinal of the device type. */
+    DEVICE_TYPE,
+    RATED_WATTS,
+    /** 1 plus an index into the table of homes, or 0. */
+    HOME,
+    /** This and the next two hold 1 plus an index into the table of labels, or 0. */
+    SUBSTATION,
+    FEEDER,
+    PROGRAM,
+    /** A packed {@link io.gridshed.protocol.message.ComfortLimit}. */
+    COMFORT_LIMIT,
+    KEY_GENERATION,
+    OPT_OUT_COUNTER,
+    /** 1 or 0. */
+    IS_OPTED_OUT_LOCALLY,
+    SEASON_EVENT_COUNT,
+    /** Unsigned seconds since the Unix epoch, or 0. */
+    LAST_RELEASE_SECONDS
+}

@@ -1,0 +1,199 @@
+package io.gridshed.core.device;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Streams;
+import io.gridshed.core.region.proto.ColumnPage;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.IdPage;
+import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.protocol.message.ComfortLimit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
+
+/**
+ * The storage behind a {@link DeviceRegistry}: one {@link IntColumn} per {@link DeviceField}, and interned names.
+ *
+ * <p>The apply thread writes; any thread reads without locks.
+ */
+public final class DeviceTable {
+    private static final int SNAPSHOT_PAGE_SIZE = 1 << 16;
+
+    private final DeviceIdTable deviceIds = new DeviceIdTable();
+    private final DeviceIdTable homeIds = new DeviceIdTable();
+    private final DeviceIdTable labels = new DeviceIdTable();
+    private final List<DeviceIdTable> idTables = List.of(deviceIds, homeIds, labels);
+    private final IntColumn[] columns =
+            Arrays.stream(DeviceField.values()).map(_ -> new IntColumn()).toArray(IntColumn[]::new);
+    private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
+    private volatile int publishedCount;
+
+    /** Includes devices that are added but not yet published. */
+    public DeviceIdTable getDeviceIds() {
+        return deviceIds;
+    }
+
+    /** Returns the number of devices that other threads may use. */
+    public int getPublishedCount() {
+        return publishedCount;
+    }
+
+    /** Makes all added devices visible. Call it once their columns and shadows are written. */
+    public void publishDevices() {
+        publishedCount = deviceIds.getCount();
+    }
+
+    /** Returns 0 for an index that is not in use. */
+    public int getValue(DeviceField field, int deviceIndex) {
+        return columns[field.ordinal()].getValue(deviceIndex);
+    }
+
+    public void setValue(DeviceField field, int deviceIndex, int value) {
+        columns[field.ordinal()].setValue(deviceIndex, value);
+    }
+
+    /** Sets the field to {@code value} if that is higher, both being unsigned. */
+    public void raiseValue(DeviceField field, int deviceIndex, int value) {
+        if (Integer.compareUnsigned(value, getValue(field, deviceIndex)) > 0) {
+            setValue(field, deviceIndex, value);
+        }
+    }
+
+    /** Returns the home, substation, feeder or program of a device, or the empty string. */
+    public String getName(DeviceField field, int deviceIndex) {
+        int value = getValue(field, deviceIndex);
+        return value == 0 ? "" : getNameTable(field).getId(value - 1);
+    }
+
+    /** Returns the values of {@code field} that stand for {@code names}. A name that no device has gives none. */
+    public RoaringBitmap findNameValues(DeviceField field, Iterable<String> names) {
+        var values = new RoaringBitmap();
+        for (String name : names) {
+            int nameIndex = getNameTable(field).findIndex(name);
+            if (nameIndex != DeviceIdTable.NOT_FOUND) {
+                values.add(nameIndex + 1);
+            }
+        }
+        return values;
+    }
+
+    /** Returns the owned devices whose {@code field} is one of {@code names}. */
+    public RoaringBitmap findDevicesByName(DeviceField field, Iterable<String> names) {
+        RoaringBitmap values = findNameValues(field, names);
+        return values.isEmpty()
+                ? new RoaringBitmap()
+                : findOwnedDevices(deviceIndex -> values.contains(getValue(field, deviceIndex)));
+    }
+
+    /** Scans the published devices. */
+    public RoaringBitmap findOwnedDevices(IntPredicate filter) {
+        RoaringBitmapWriter<RoaringBitmap> writer =
+                RoaringBitmapWriter.writer().constantMemory().get();
+        for (int deviceIndex = 0, count = publishedCount; deviceIndex < count; deviceIndex++) {
+            if (getValue(DeviceField.IS_OWNED, deviceIndex) != 0 && filter.test(deviceIndex)) {
+                writer.add(deviceIndex);
+            }
+        }
+        return writer.get();
+    }
+
+    /** Writes the record's fields. The key generation is only raised. */
+    public void setRecord(int deviceIndex, DeviceRecord device) {
+        setValue(DeviceField.DEVICE_TYPE, deviceIndex, device.getDeviceType());
+        setValue(DeviceField.RATED_WATTS, deviceIndex, device.getRatedWatts());
+        setName(DeviceField.HOME, deviceIndex, device.getHomeId());
+        setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
+        setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());
+        setName(DeviceField.PROGRAM, deviceIndex, device.getProgram());
+        var comfortLimit = new ComfortLimit(device.getComfortMinimumTenths(), device.getComfortMaximumTenths());
+        setValue(DeviceField.COMFORT_LIMIT, deviceIndex, comfortLimit.toPackedInt());
+        raiseValue(DeviceField.KEY_GENERATION, deviceIndex, device.getKeyGeneration());
+    }
+
+    /** Raises the device's last release time to {@code timeMillis}, rounded up to a second. */
+    public void recordRelease(int deviceIndex, long timeMillis) {
+        raiseValue(DeviceField.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(timeMillis, 1000));
+    }
+
+    /** Returns nothing for a device that has been owned ever since its first enrollment. */
+    public Optional<Ownership> findOwnership(int deviceIndex) {
+        return ownerships.isEmpty() ? Optional.empty() : Optional.ofNullable(ownerships.get(deviceIndex));
+    }
+
+    public void putOwnership(Ownership ownership) {
+        ownerships.put(ownership.getDeviceIndex(), ownership);
+    }
+
+    /** Captures the table without copying its columns. The stream is lazy, and later writes do not affect it. */
+    public Stream<SnapshotPart> captureParts() {
+        int deviceCount = publishedCount;
+        int[] idCounts = idTables.stream().mapToInt(DeviceIdTable::getCount).toArray();
+        List<IntColumn> snapshots =
+                Arrays.stream(columns).map(IntColumn::createSnapshot).toList();
+        return Streams.concat(
+                IntStream.range(0, idCounts.length).boxed().flatMap(table -> streamIdPages(table, idCounts[table])),
+                IntStream.range(0, columns.length)
+                        .boxed()
+                        .flatMap(field -> streamColumnPages(field, snapshots.get(field), deviceCount)),
+                ImmutableSortedMap.copyOf(ownerships).values().stream()
+                        .map(ownership -> SnapshotPart.newBuilder()
+                                .setOwnership(ownership)
+                                .build()));
+    }
+
+    public void restoreIdPage(IdPage page) {
+        page.getIdsList().forEach(idTables.get(page.getTableIndex())::addId);
+        publishDevices();
+    }
+
+    public void restoreColumnPage(ColumnPage page) {
+        checkArgument(page.getFieldIndex() < columns.length, "Unknown field_index=%s", page.getFieldIndex());
+        for (int offset = 0; offset < page.getValuesCount(); offset++) {
+            columns[page.getFieldIndex()].setValue(page.getFirstDeviceIndex() + offset, page.getValues(offset));
+        }
+    }
+
+    private void setName(DeviceField field, int deviceIndex, String name) {
+        setValue(field, deviceIndex, name.isEmpty() ? 0 : getNameTable(field).addId(name) + 1);
+    }
+
+    private DeviceIdTable getNameTable(DeviceField field) {
+        return field == DeviceField.HOME ? homeIds : labels;
+    }
+
+    private Stream<SnapshotPart> streamIdPages(int tableIndex, int idCount) {
+        return streamPageStarts(idCount).map(firstIndex -> {
+            IdPage.Builder page = IdPage.newBuilder().setTableIndex(tableIndex);
+            streamPageIndexes(firstIndex, idCount)
+                    .forEach(index -> page.addIds(idTables.get(tableIndex).getId(index)));
+            return SnapshotPart.newBuilder().setIdPage(page).build();
+        });
+    }
+
+    private static Stream<SnapshotPart> streamColumnPages(int fieldIndex, IntColumn column, int deviceCount) {
+        return streamPageStarts(deviceCount).map(firstIndex -> {
+            ColumnPage.Builder page =
+                    ColumnPage.newBuilder().setFieldIndex(fieldIndex).setFirstDeviceIndex(firstIndex);
+            streamPageIndexes(firstIndex, deviceCount).forEach(index -> page.addValues(column.getValue(index)));
+            return SnapshotPart.newBuilder().setColumnPage(page).build();
+        });
+    }
+
+    private static Stream<Integer> streamPageStarts(int count) {
+        return Stream.iterate(0, firstIndex -> firstIndex < count, firstIndex -> firstIndex + SNAPSHOT_PAGE_SIZE);
+    }
+
+    private static IntStream streamPageIndexes(int firstIndex, int count) {
+        return IntStream.range(firstIndex, Math.min(count, firstIndex + SNAPSHOT_PAGE_SIZE));
+    }
+}

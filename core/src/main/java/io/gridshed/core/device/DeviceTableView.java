@@ -1,0 +1,129 @@
+package io.gridshed.core.device;
+
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.function.Supplier;
+
+/** Reads whichever {@link DeviceTable} is current, so that callers may keep it across a snapshot restore. */
+public final class DeviceTableView implements DeviceRegistry {
+    private final Supplier<DeviceTable> table;
+
+    public DeviceTableView(Supplier<DeviceTable> table) {
+        this.table = table;
+    }
+
+    @Override
+    public int getDeviceCount() {
+        return table.get().getPublishedCount();
+    }
+
+    @Override
+    public int findDeviceIndex(String deviceId) {
+        int deviceIndex = table.get().getDeviceIds().findIndex(deviceId);
+        return deviceIndex < getDeviceCount() ? deviceIndex : DeviceIdTable.NOT_FOUND;
+    }
+
+    @Override
+    public String getDeviceId(int deviceIndex) {
+        return table.get().getDeviceIds().getId(deviceIndex);
+    }
+
+    @Override
+    public boolean isOwned(int deviceIndex) {
+        return getValue(DeviceField.IS_OWNED, deviceIndex) != 0;
+    }
+
+    @Override
+    public boolean isOwnedAt(int deviceIndex, long timeMillis) {
+        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(null);
+        if (ownership == null) {
+            return isOwned(deviceIndex);
+        }
+        boolean isOwned = false;
+        for (long boundaryMillis : ownership.getBoundaryMillisList()) {
+            isOwned ^= boundaryMillis <= timeMillis;
+        }
+        return isOwned;
+    }
+
+    @Override
+    public String getDestinationRegion(int deviceIndex) {
+        return table.get()
+                .findOwnership(deviceIndex)
+                .map(Ownership::getDestinationRegion)
+                .orElse("");
+    }
+
+    @Override
+    public DeviceType getDeviceType(int deviceIndex) {
+        return DeviceType.ALL.get(getValue(DeviceField.DEVICE_TYPE, deviceIndex));
+    }
+
+    @Override
+    public int getRatedWatts(int deviceIndex) {
+        return getValue(DeviceField.RATED_WATTS, deviceIndex);
+    }
+
+    @Override
+    public String getHomeId(int deviceIndex) {
+        return table.get().getName(DeviceField.HOME, deviceIndex);
+    }
+
+    @Override
+    public String getSubstation(int deviceIndex) {
+        return table.get().getName(DeviceField.SUBSTATION, deviceIndex);
+    }
+
+    @Override
+    public String getFeeder(int deviceIndex) {
+        return table.get().getName(DeviceField.FEEDER, deviceIndex);
+    }
+
+    @Override
+    public String getProgram(int deviceIndex) {
+        return table.get().getName(DeviceField.PROGRAM, deviceIndex);
+    }
+
+    @Override
+    public int getKeyGeneration(int deviceIndex) {
+        return getValue(DeviceField.KEY_GENERATION, deviceIndex);
+    }
+
+    @Override
+    public int getOptOutCounter(int deviceIndex) {
+        return getValue(DeviceField.OPT_OUT_COUNTER, deviceIndex);
+    }
+
+    @Override
+    public int getSeasonEventCount(int deviceIndex) {
+        return getValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex);
+    }
+
+    @Override
+    public long getLastReleaseMillis(int deviceIndex) {
+        return Integer.toUnsignedLong(getValue(DeviceField.LAST_RELEASE_SECONDS, deviceIndex)) * 1000;
+    }
+
+    @Override
+    public DeviceRecord getDeviceRecord(int deviceIndex) {
+        ComfortLimit comfortLimit = ComfortLimit.fromPackedInt(getValue(DeviceField.COMFORT_LIMIT, deviceIndex));
+        return DeviceRecord.newBuilder()
+                .setDeviceId(getDeviceId(deviceIndex))
+                .setDeviceType(getValue(DeviceField.DEVICE_TYPE, deviceIndex))
+                .setRatedWatts(getRatedWatts(deviceIndex))
+                .setHomeId(getHomeId(deviceIndex))
+                .setSubstation(getSubstation(deviceIndex))
+                .setFeeder(getFeeder(deviceIndex))
+                .setProgram(getProgram(deviceIndex))
+                .setComfortMinimumTenths(comfortLimit.minimumTenths())
+                .setComfortMaximumTenths(comfortLimit.maximumTenths())
+                .setKeyGeneration(getKeyGeneration(deviceIndex))
+                .build();
+    }
+
+    private int getValue(DeviceField field, int deviceIndex) {
+        return table.get().getValue(field, deviceIndex);
+    }
+}

@@ -1,0 +1,199 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Changes which devices the region owns: enrollment, update, release and adoption. */
+final class EnrollmentApplier {
+    private final RegionData data;
+    private final EntryContext context;
+
+    EnrollmentApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    ControlResult enrollDevices(List<DeviceRecord> records) {
+        ControlResult.Builder result = context.createResult();
+        Shadow enrollment =
+                context.createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT).build();
+        int firstNewIndex = data.registry.getDeviceCount();
+        Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
+        var reassigned = new RoaringBitmap();
+        for (DeviceRecord record : records) {
+            int previousCount = data.devices.getDeviceIds().getCount();
+            int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
+            if (deviceIndex == previousCount) {
+                data.devices.setRecord(deviceIndex, record);
+                data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1);
+                data.shadows.setShadow(deviceIndex, enrollment);
+            } else if (!data.registry.isOwned(deviceIndex)) {
+                result.addSkippedDeviceIds(record.getDeviceId());
+            } else {
+                DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
+                if (!stored.equals(record)) {
+                    updates.put(deviceIndex, record);
+                    if (!getCommandFields(stored).equals(getCommandFields(record))) {
+                        reassigned.add(deviceIndex);
+                    }
+                }
+            }
+        }
+        // Curtailments are derived from the columns, so the release must be visible before they change.
+        data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
+        updates.forEach(data.devices::setRecord);
+        int deviceCount = data.devices.getDeviceIds().getCount();
+        reassigned.add((long) firstNewIndex, (long) deviceCount);
+        extendHomeRestrictions(reassigned);
+        data.devices.publishDevices();
+        return result.setAddedCount(deviceCount - firstNewIndex)
+                .setUpdatedCount(updates.size())
+                .build();
+    }
+
+    /** Gives up the devices. Each keeps a numbered release, which its last contact with this region delivers. */
+    void releaseOwnership(ReleaseDevices release, ControlResult.Builder result) {
+        RoaringBitmap leaving = data.findOwnedDevices(release.getDeviceIdsList(), result::addSkippedDeviceIds);
+        data.events.releaseFromAllEvents(leaving, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
+        Map<Integer, List<Restriction>> restrictionsByDevice = new HashMap<>();
+        for (ActiveRestriction active : data.restrictions.getRestrictions()) {
+            Restriction summary = active.getSummary();
+            RoaringBitmap.and(active.devices(), leaving)
+                    .forEach((int deviceIndex) -> restrictionsByDevice
+                            .computeIfAbsent(deviceIndex, _ -> new ArrayList<>())
+                            .add(summary));
+        }
+        leaving.forEach((int deviceIndex) -> {
+            Ownership.Builder ownership = data.devices
+                    .findOwnership(deviceIndex)
+                    .map(Ownership::toBuilder)
+                    .orElseGet(() ->
+                            Ownership.newBuilder().setDeviceIndex(deviceIndex).addBoundaryMillis(0));
+            // The previous owner's clock may be ahead of this region's.
+            long transferMillis = Math.max(
+                    context.timeMillis(), ownership.getBoundaryMillisList().getLast());
+            data.devices.putOwnership(ownership
+                    .addBoundaryMillis(transferMillis)
+                    .setDestinationRegion(release.getDestinationRegion())
+                    .setTransferRecord(createTransferRecord(deviceIndex, transferMillis)
+                            .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of())))
+                    .build());
+            data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 0);
+        });
+        data.restrictions.removeDevices(leaving);
+        result.setReleasedCount(leaving.getCardinality());
+    }
+
+    /** Adds the stored record of each released device, so that a repeated request gets the same answer. */
+    void addTransferRecords(ReleaseDevices release, ControlResult.Builder result) {
+        for (String deviceId : release.getDeviceIdsList()) {
+            int deviceIndex = data.registry.findDeviceIndex(deviceId);
+            if (deviceIndex != DeviceIdTable.NOT_FOUND) {
+                data.devices
+                        .findOwnership(deviceIndex)
+                        .filter(Ownership::hasTransferRecord)
+                        .ifPresent(ownership -> result.addTransferRecords(ownership.getTransferRecord()));
+            }
+        }
+    }
+
+    /** The context's epoch must be above that of every record. A device that is already owned is left as it is. */
+    ControlResult adoptDevices(List<TransferRecord> records) {
+        var adopted = new RoaringBitmap();
+        Map<Restriction, RoaringBitmap> devicesByRestriction = new LinkedHashMap<>();
+        for (TransferRecord record : records) {
+            int deviceIndex =
+                    data.devices.getDeviceIds().addId(record.getDevice().getDeviceId());
+            if (!data.registry.isOwned(deviceIndex) && adopted.checkedAdd(deviceIndex)) {
+                storeTransferRecord(deviceIndex, record);
+                for (Restriction restriction : record.getRestrictionsList()) {
+                    devicesByRestriction
+                            .computeIfAbsent(restriction, _ -> new RoaringBitmap())
+                            .add(deviceIndex);
+                }
+            }
+        }
+        devicesByRestriction.forEach(data.restrictions::addRestriction);
+        extendHomeRestrictions(adopted);
+        // Not an enrollment: a curtailment from the previous owner may still be in transit.
+        data.shadows.commandDevices(
+                adopted, context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
+        adopted.forEach((int deviceIndex) -> data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1));
+        data.devices.publishDevices();
+        return context.createResult().setAddedCount(adopted.getCardinality()).build();
+    }
+
+    private TransferRecord.Builder createTransferRecord(int deviceIndex, long transferMillis) {
+        return TransferRecord.newBuilder()
+                .setDevice(data.registry.getDeviceRecord(deviceIndex))
+                .setEpoch(context.epoch())
+                .setTransferMillis(transferMillis)
+                .setOptOutCounter(data.registry.getOptOutCounter(deviceIndex))
+                .setIsOptedOutLocally(data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0)
+                .setSeasonEventCount(data.registry.getSeasonEventCount(deviceIndex))
+                .setLastReleaseMillis(data.registry.getLastReleaseMillis(deviceIndex));
+    }
+
+    private void storeTransferRecord(int deviceIndex, TransferRecord record) {
+        data.devices.setRecord(deviceIndex, record.getDevice());
+        data.devices.setValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, record.getIsOptedOutLocally() ? 1 : 0);
+        data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, record.getOptOutCounter());
+        data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, record.getSeasonEventCount());
+        data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
+        data.devices.putOwnership(Ownership.newBuilder()
+                .setDeviceIndex(deviceIndex)
+                .addAllBoundaryMillis(data.devices
+                        .findOwnership(deviceIndex)
+                        .orElse(Ownership.getDefaultInstance())
+                        .getBoundaryMillisList())
+                .addBoundaryMillis(record.getTransferMillis())
+                .build());
+    }
+
+    /** Adds each of {@code devices}, none of which is assigned, to the restrictions that name its home. */
+    private void extendHomeRestrictions(RoaringBitmap devices) {
+        Map<Integer, RoaringBitmap> devicesByHome = new HashMap<>();
+        for (ActiveRestriction active : data.restrictions.getRestrictions()) {
+            if (active.restriction().getHomeIdsCount() == 0) {
+                continue;
+            }
+            if (devicesByHome.isEmpty()) {
+                devices.forEach((int deviceIndex) -> devicesByHome
+                        .computeIfAbsent(data.devices.getValue(DeviceField.HOME, deviceIndex), _ -> new RoaringBitmap())
+                        .add(deviceIndex));
+            }
+            var covered = new RoaringBitmap();
+            for (int home : data.devices.findNameValues(
+                    DeviceField.HOME, active.restriction().getHomeIdsList())) {
+                RoaringBitmap homeDevices = devicesByHome.get(home);
+                if (homeDevices != null) {
+                    covered.or(homeDevices);
+                }
+            }
+            if (!covered.isEmpty()) {
+                data.restrictions.addRestriction(active.getSummary(), covered);
+            }
+        }
+    }
+
+    /** Returns the fields on which a curtailment or its eligibility depends. */
+    private static DeviceRecord getCommandFields(DeviceRecord record) {
+        return record.toBuilder().clearRatedWatts().clearKeyGeneration().build();
+    }
+}

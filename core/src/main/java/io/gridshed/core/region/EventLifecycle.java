@@ -1,0 +1,229 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventSchedule;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Creates, amends, cancels, renews and ends events.
+ *
+ * <p>The phase moves from running to restoring to finished, may skip restoring, and never goes back.
+ */
+final class EventLifecycle {
+    private final RegionData data;
+    private final EntryContext context;
+
+    EventLifecycle(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    /** Applies the center's state of an event. An old revision, or an amend after a cancel or the end, is ignored. */
+    void deliverSpec(EventSpec spec) {
+        TrackedEvent tracked = data.events.findEvent(spec.getEventId()).orElse(null);
+        if (spec.getIsCancelled()) {
+            cancelEvent(spec, false);
+        } else if (tracked == null) {
+            data.events.putEvent(TrackedEvent.create(
+                    createRunningRevision(spec),
+                    createSchedule(spec, context.timeMillis()).build()));
+        } else if (tracked.event().isRunning()
+                && spec.getRevision() > tracked.event().getSpec().getRevision()) {
+            data.events.putEvent(amendEvent(tracked, spec));
+        }
+    }
+
+    /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
+    void cancelEvent(EventSpec cancel, boolean isLocal) {
+        TrackedEvent tracked = data.events.findEvent(cancel.getEventId()).orElse(null);
+        if (tracked == null) {
+            var tombstone = new EventRevision(
+                    context.logIndex(),
+                    context.timeMillis(),
+                    cancel,
+                    EventPhase.EVENT_PHASE_FINISHED,
+                    context.timeMillis(),
+                    isLocal);
+            data.events.putEvent(TrackedEvent.create(tombstone, EventSchedule.getDefaultInstance()));
+            return;
+        }
+        RegionEvent event = tracked.event();
+        boolean isFinished = event.getPhase() == EventPhase.EVENT_PHASE_FINISHED;
+        boolean isFirstCancel = event.getCancelMillis() == 0;
+        long finishMillis =
+                context.timeMillis() + (event.assignedDevices().isEmpty() ? 0 : cancel.getCancelRampMillis());
+        boolean isEffective = !isFinished
+                && (isFirstCancel || finishMillis < tracked.schedule().getFinishMillis());
+        if (!isEffective && cancel.getRevision() <= event.getSpec().getRevision()) {
+            return;
+        }
+        EventSpec.Builder spec = event.getSpec().toBuilder()
+                .setIsCancelled(true)
+                .setRevision(Math.max(cancel.getRevision(), event.getSpec().getRevision()));
+        if (!isEffective) {
+            data.events.putEvent(tracked.withRevision(deriveRevision(event, spec.build(), event.getPhase())));
+            return;
+        }
+        boolean isImmediate = finishMillis == context.timeMillis();
+        TrackedEvent cancelled = tracked.withRevision(new EventRevision(
+                context.logIndex(),
+                context.timeMillis(),
+                spec.setCancelRampMillis(cancel.getCancelRampMillis()).build(),
+                isImmediate ? EventPhase.EVENT_PHASE_FINISHED : EventPhase.EVENT_PHASE_RESTORING,
+                isFirstCancel ? context.timeMillis() : event.getCancelMillis(),
+                isLocal || event.isCancelledLocally()));
+        data.events.putEvent(
+                isImmediate
+                        ? releaseAllDevices(cancelled, AssignmentCause.ASSIGNMENT_CAUSE_CANCEL)
+                        : startRamp(cancelled, finishMillis));
+    }
+
+    /** Returns whether {@link #advanceEvent} would change the unfinished event at {@code timeMillis}. */
+    static boolean isWorkDue(TrackedEvent tracked, long timeMillis) {
+        return timeMillis >= tracked.schedule().getFinishMillis()
+                || isEndDue(tracked.event(), timeMillis)
+                || isRenewalDue(tracked, timeMillis)
+                || RoaringBitmap.intersects(
+                        tracked.findExhaustedDevices(timeMillis),
+                        tracked.event().assignedDevices());
+    }
+
+    /** Does what is due for an unfinished event. */
+    void advanceEvent(TrackedEvent original, boolean isElapsedTimeInDoubt) {
+        long timeMillis = context.timeMillis();
+        if (!isElapsedTimeInDoubt && !isWorkDue(original, timeMillis)) {
+            return;
+        }
+        TrackedEvent tracked = isElapsedTimeInDoubt ? suspendRenewals(original) : original;
+        RegionEvent event = tracked.event();
+        if (timeMillis >= tracked.schedule().getFinishMillis()) {
+            data.events.putEvent(releaseAllDevices(
+                    tracked.withRevision(deriveRevision(event, event.getSpec(), EventPhase.EVENT_PHASE_FINISHED)),
+                    event.getCancelMillis() == 0
+                            ? AssignmentCause.ASSIGNMENT_CAUSE_EVENT_END
+                            : AssignmentCause.ASSIGNMENT_CAUSE_CANCEL));
+            return;
+        }
+        // Nothing is sent at the end: each lease already expires at the device's offset in the restore window.
+        if (isEndDue(event, timeMillis)) {
+            tracked = tracked.withRevision(deriveRevision(event, event.getSpec(), EventPhase.EVENT_PHASE_RESTORING));
+        }
+        tracked = data.events.releaseDevices(
+                tracked,
+                tracked.findExhaustedDevices(timeMillis),
+                AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT,
+                context);
+        data.events.putEvent(isRenewalDue(tracked, timeMillis) ? renewLeases(tracked) : tracked);
+    }
+
+    private TrackedEvent amendEvent(TrackedEvent tracked, EventSpec spec) {
+        EventSpec previous = tracked.event().getSpec();
+        TrackedEvent amended = tracked.withRevision(createRunningRevision(spec));
+        if (!spec.getScope().equals(previous.getScope())) {
+            RoaringBitmap outOfScope = Bitmaps.filterBitmap(
+                    amended.event().assignedDevices(),
+                    ScopeFilter.createFilter(spec.getScope(), data.devices).negate());
+            amended = data.events.releaseDevices(
+                    amended, outOfScope, AssignmentCause.ASSIGNMENT_CAUSE_SCOPE_CHANGE, context);
+        }
+        long beginMillis = spec.getStartMillis() - spec.getRampInMillis();
+        boolean isBeginChanged = beginMillis != previous.getStartMillis() - previous.getRampInMillis();
+        // A new target or priority changes no desired state. The next round acts on it.
+        if (!isBeginChanged
+                && spec.getEndMillis() == previous.getEndMillis()
+                && spec.getRestoreWindowMillis() == previous.getRestoreWindowMillis()
+                && spec.getActions().equals(previous.getActions())) {
+            return amended;
+        }
+        data.shadows.reissueCommands(amended.event().assignedDevices(), shadow -> {
+            Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
+                    .setEventRevision(spec.getRevision())
+                    .setActions(spec.hasActions() ? spec.getActions() : shadow.getActions())
+                    .setLeaseStartMillis(context.timeMillis())
+                    .setRestoreStartMillis(spec.getEndMillis())
+                    .setRestoreWindowMillis(spec.getRestoreWindowMillis());
+            if (isBeginChanged) {
+                reissued.setNotBeforeMillis(beginMillis > context.timeMillis() ? beginMillis : 0);
+            }
+            return reissued.build();
+        });
+        return amended.withSchedule(createSchedule(spec, context.timeMillis()));
+    }
+
+    private TrackedEvent startRamp(TrackedEvent tracked, long finishMillis) {
+        RegionEvent event = tracked.event();
+        // A second, shorter ramp keeps the first one's start, so that no device's release time moves later.
+        data.shadows.commandDevices(
+                event.assignedDevices(),
+                context.createShadow(ShadowKind.SHADOW_KIND_RAMP)
+                        .setEventId(event.getEventId())
+                        .setEventRevision(event.getSpec().getRevision())
+                        .setRestoreStartMillis(event.getCancelMillis())
+                        .setRestoreWindowMillis(finishMillis - event.getCancelMillis())
+                        .build());
+        return tracked.withSchedule(tracked.schedule().toBuilder()
+                .setFinishMillis(Math.min(finishMillis, tracked.schedule().getFinishMillis())));
+    }
+
+    private TrackedEvent renewLeases(TrackedEvent tracked) {
+        RegionEvent event = tracked.event();
+        int revision = event.getSpec().getRevision();
+        data.shadows.renewShadows(
+                tracked.event().assignedDevices(),
+                shadow -> context.numberAsRenewal(shadow.toBuilder())
+                        .setEventRevision(revision)
+                        .setLeaseStartMillis(context.timeMillis())
+                        .build());
+        return tracked.withRevision(deriveRevision(event, event.getSpec(), event.getPhase()))
+                .withSchedule(tracked.schedule().toBuilder().setRenewalMillis(context.timeMillis()));
+    }
+
+    /** Lets the event run out its present leases, and finishes it when the last of them has expired. */
+    private TrackedEvent suspendRenewals(TrackedEvent tracked) {
+        long lastExpiryMillis = context.timeMillis()
+                + ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
+        return tracked.withSchedule(tracked.schedule().toBuilder()
+                .setIsRenewalSuspended(true)
+                .setFinishMillis(Math.min(lastExpiryMillis, tracked.schedule().getFinishMillis())));
+    }
+
+    private TrackedEvent releaseAllDevices(TrackedEvent tracked, AssignmentCause cause) {
+        return data.events.releaseDevices(tracked, tracked.event().assignedDevices(), cause, context);
+    }
+
+    private EventRevision createRunningRevision(EventSpec spec) {
+        return new EventRevision(
+                context.logIndex(), context.timeMillis(), spec, EventPhase.EVENT_PHASE_RUNNING, 0, false);
+    }
+
+    private EventRevision deriveRevision(RegionEvent event, EventSpec spec, EventPhase phase) {
+        return new EventRevision(
+                context.logIndex(),
+                context.timeMillis(),
+                spec,
+                phase,
+                event.getCancelMillis(),
+                event.isCancelledLocally());
+    }
+
+    private static EventSchedule.Builder createSchedule(EventSpec spec, long renewalMillis) {
+        return EventSchedule.newBuilder()
+                .setRenewalMillis(renewalMillis)
+                .setFinishMillis(spec.getEndMillis() + spec.getRestoreWindowMillis());
+    }
+
+    private static boolean isEndDue(RegionEvent event, long timeMillis) {
+        return event.isRunning() && timeMillis >= event.getSpec().getEndMillis();
+    }
+
+    private static boolean isRenewalDue(TrackedEvent tracked, long timeMillis) {
+        return tracked.event().getCancelMillis() == 0
+                && !tracked.schedule().getIsRenewalSuspended()
+                && !tracked.event().assignedDevices().isEmpty()
+                && timeMillis >= tracked.schedule().getRenewalMillis() + ControlTiming.RENEWAL_INTERVAL.toMillis();
+    }
+}

@@ -1,0 +1,118 @@
+package io.gridshed.core.region;
+
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * All events of a region, and the release of their devices.
+ *
+ * <p>The apply thread stages changes with {@link #putEvent}. They become visible to every reader, that thread included,
+ * with {@link #publishEvents}, so nobody observes a half-applied entry. An entry stages each event at most once.
+ */
+final class EventStore {
+    private final DeviceTable devices;
+    private final ShadowStore shadows;
+    private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
+    private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
+
+    EventStore(DeviceTable devices, ShadowStore shadows) {
+        this.devices = devices;
+        this.shadows = shadows;
+    }
+
+    Optional<TrackedEvent> findEvent(String eventId) {
+        return Optional.ofNullable(events.get(eventId));
+    }
+
+    ImmutableList<RegionEvent> getEvents() {
+        return events.values().stream().map(TrackedEvent::event).collect(toImmutableList());
+    }
+
+    ImmutableList<TrackedEvent> getUnfinishedEvents() {
+        return events.values().stream()
+                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .collect(toImmutableList());
+    }
+
+    void putEvent(TrackedEvent tracked) {
+        String eventId = tracked.event().getEventId();
+        if (stagedEvents.put(eventId, tracked) != null) {
+            throw new IllegalStateException("One entry staged event_id=" + eventId + " twice");
+        }
+    }
+
+    /** Returns the events that were staged. */
+    ImmutableList<RegionEvent> publishEvents() {
+        if (stagedEvents.isEmpty()) {
+            return ImmutableList.of();
+        }
+        events = ImmutableMap.<String, TrackedEvent>builder()
+                .putAll(events)
+                .putAll(stagedEvents)
+                .buildKeepingLast();
+        ImmutableList<RegionEvent> published =
+                stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
+        stagedEvents.clear();
+        return published;
+    }
+
+    /** Releases {@code candidates} from whichever events hold them, and returns the devices that were released. */
+    RoaringBitmap releaseFromAllEvents(RoaringBitmap candidates, AssignmentCause cause, EntryContext context) {
+        var released = new RoaringBitmap();
+        for (TrackedEvent tracked : getUnfinishedEvents()) {
+            if (RoaringBitmap.intersects(candidates, tracked.event().assignedDevices())) {
+                released.or(RoaringBitmap.and(candidates, tracked.event().assignedDevices()));
+                putEvent(releaseDevices(tracked, candidates, cause, context));
+            }
+        }
+        return released;
+    }
+
+    /** Releases those of {@code candidates} that the event holds, and returns the event for the caller to stage. */
+    TrackedEvent releaseDevices(
+            TrackedEvent tracked, RoaringBitmap candidates, AssignmentCause cause, EntryContext context) {
+        RoaringBitmap released = RoaringBitmap.and(candidates, tracked.event().assignedDevices());
+        if (released.isEmpty()) {
+            return tracked;
+        }
+        commandRelease(tracked.event(), released, context);
+        return recordRelease(tracked, released, cause, context);
+    }
+
+    /** Writes the shadows and rest times of a release, but not the event's history. */
+    void commandRelease(RegionEvent event, RoaringBitmap released, EntryContext context) {
+        shadows.commandDevices(
+                released,
+                context.createShadow(ShadowKind.SHADOW_KIND_RELEASE)
+                        .setEventId(event.getEventId())
+                        .setEventRevision(event.getSpec().getRevision())
+                        .build());
+        released.forEach((int deviceIndex) -> devices.recordRelease(deviceIndex, context.timeMillis()));
+    }
+
+    /** Adds a release to the event's history, and leaves the shadows to the caller. */
+    static TrackedEvent recordRelease(
+            TrackedEvent tracked, RoaringBitmap released, AssignmentCause cause, EntryContext context) {
+        return tracked.withChange(new AssignmentChange(
+                context.epoch(), context.logIndex(), context.timeMillis(), cause, 0, new RoaringBitmap(), released));
+    }
+
+    Stream<SnapshotPart> captureParts() {
+        return events.values().stream()
+                .map(tracked -> SnapshotPart.newBuilder()
+                        .setEvent(EventCodec.encodeEvent(tracked))
+                        .build());
+    }
+}

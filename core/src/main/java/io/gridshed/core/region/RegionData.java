@@ -1,0 +1,107 @@
+package io.gridshed.core.region;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Streams;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
+final class RegionData {
+    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+
+    final DeviceTable devices = new DeviceTable();
+    final DeviceRegistry registry = new DeviceTableView(() -> devices);
+    final ShadowStore shadows = new ShadowStore();
+    final EventStore events = new EventStore(devices, shadows);
+    final ProgramStore programs = new ProgramStore(devices);
+    final RestrictionStore restrictions = new RestrictionStore();
+    final LocalAuditLog auditLog = new LocalAuditLog();
+    final FragmentAssembler fragments = new FragmentAssembler();
+    final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
+
+    volatile RegionHeader header =
+            RegionHeader.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION).build();
+
+    /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
+    RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {
+        var owned = new RoaringBitmap();
+        for (String deviceId : deviceIds) {
+            int deviceIndex = registry.findDeviceIndex(deviceId);
+            if (deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex)) {
+                owned.add(deviceIndex);
+            } else {
+                skippedIdConsumer.accept(deviceId);
+            }
+        }
+        return owned;
+    }
+
+    Stream<SnapshotPart> captureParts() {
+        return Streams.concat(
+                Stream.of(SnapshotPart.newBuilder().setHeader(header).build()),
+                devices.captureParts(),
+                shadows.captureParts(devices.getPublishedCount()),
+                programs.captureParts(),
+                restrictions.captureParts(),
+                events.captureParts(),
+                auditLog.captureParts(),
+                fragments.captureParts(),
+                ImmutableSortedSet.copyOf(revokedTokenIds).stream()
+                        .map(id ->
+                                SnapshotPart.newBuilder().setRevokedTokenId(id).build()),
+                Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
+    }
+
+    /** @throws IllegalArgumentException if the snapshot is truncated or has an unknown format */
+    static RegionData restoreParts(Iterator<SnapshotPart> parts) {
+        var data = new RegionData();
+        checkArgument(parts.hasNext(), "The snapshot is empty");
+        data.header = parts.next().getHeader();
+        checkArgument(
+                data.header.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
+                "The snapshot has format_version=%s; expected %s",
+                data.header.getFormatVersion(),
+                SNAPSHOT_FORMAT_VERSION);
+        while (parts.hasNext()) {
+            SnapshotPart part = parts.next();
+            if (part.getIsEnd()) {
+                data.restrictions.rebuildIndexes();
+                data.events.publishEvents();
+                return data;
+            }
+            data.restorePart(part);
+        }
+        throw new IllegalArgumentException("The snapshot has no end marker");
+    }
+
+    private void restorePart(SnapshotPart part) {
+        switch (part.getPartCase()) {
+            case ID_PAGE -> devices.restoreIdPage(part.getIdPage());
+            case COLUMN_PAGE -> devices.restoreColumnPage(part.getColumnPage());
+            case OWNERSHIP -> devices.putOwnership(part.getOwnership());
+            case SHADOW_GROUP -> shadows.restoreGroup(part.getShadowGroup());
+            case PROGRAM -> programs.storeProgram(part.getProgram());
+            case RESTRICTION -> restrictions.restoreRestriction(part.getRestriction());
+            case REMOVED_RESTRICTION_ID -> restrictions.restoreRemoval(part.getRemovedRestrictionId());
+            case EVENT -> events.putEvent(EventCodec.decodeEvent(part.getEvent()));
+            case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
+            case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
+            case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
+            case HEADER, IS_END, PART_NOT_SET ->
+                throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
+        }
+    }
+}

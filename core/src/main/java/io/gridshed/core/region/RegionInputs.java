@@ -1,0 +1,169 @@
+package io.gridshed.core.region;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.Limits;
+import java.time.Duration;
+
+/**
+ * The checks that an entry passes before it changes anything. Each throws {@link IllegalArgumentException} with the
+ * field and its value. A value that passes cannot make the state machine or a desired state throw.
+ */
+public final class RegionInputs {
+    /** 2100-01-01T00:00:00Z. Release times are stored as unsigned 32-bit seconds. */
+    public static final long MAX_TIME_MILLIS = 4_102_444_800_000L;
+
+    /** The longest window, ramp, duration limit or rest time. */
+    public static final Duration MAX_DURATION = Duration.ofDays(366);
+
+    private RegionInputs() {}
+
+    public static void checkDeviceRecord(DeviceRecord device) {
+        checkId("device_id", device.getDeviceId());
+        checkRange("device_type", device.getDeviceType(), 0, DeviceType.ALL.size() - 1);
+        checkRange("rated_watts", device.getRatedWatts(), 0, Integer.MAX_VALUE);
+        Limits.checkIdentifier("home_id", device.getHomeId());
+        Limits.checkIdentifier("substation", device.getSubstation());
+        Limits.checkIdentifier("feeder", device.getFeeder());
+        Limits.checkIdentifier("program", device.getProgram());
+        checkRange("comfort_minimum_tenths", device.getComfortMinimumTenths(), 0, ComfortLimit.MAX_TENTHS);
+        checkRange("comfort_maximum_tenths", device.getComfortMaximumTenths(), 0, ComfortLimit.MAX_TENTHS);
+    }
+
+    /** Of a cancel, only the identifier, revision and ramp are checked, so that nothing else can refuse it. */
+    public static void checkEventSpec(EventSpec spec) {
+        checkId("event_id", spec.getEventId());
+        checkRange("revision", spec.getRevision(), spec.getIsCancelled() ? 0 : 1, Integer.MAX_VALUE);
+        checkDuration("cancel_ramp_millis", spec.getCancelRampMillis());
+        if (spec.getIsCancelled()) {
+            return;
+        }
+        checkRange("target_watts", spec.getTargetWatts(), 0, Long.MAX_VALUE);
+        checkTime("start_millis", spec.getStartMillis());
+        checkRange("end_millis", spec.getEndMillis(), spec.getStartMillis(), MAX_TIME_MILLIS);
+        checkDuration("restore_window_millis", spec.getRestoreWindowMillis());
+        checkDuration("ramp_in_millis", spec.getRampInMillis());
+        checkActions(spec.getActions());
+    }
+
+    public static void checkProgram(Program program) {
+        checkId("name", program.getName());
+        checkRange("max_events_per_season", program.getMaxEventsPerSeason(), 0, Integer.MAX_VALUE);
+        checkDuration("max_event_duration_millis", program.getMaxEventDurationMillis());
+        checkDuration("min_rest_millis", program.getMinRestMillis());
+        checkTime("season_start_millis", program.getSeasonStartMillis());
+    }
+
+    public static void checkRestriction(Restriction restriction) {
+        checkArgument(!restriction.getRestrictionId().isEmpty(), "restriction_id is empty");
+        checkArgument(
+                restriction.getKind() != RestrictionKind.UNRECOGNIZED,
+                "kind=%s is unknown",
+                restriction.getKindValue());
+        checkRange("end_millis", restriction.getEndMillis(), 0, Long.MAX_VALUE);
+        checkArgument(
+                restriction.getEventId().isEmpty() || restriction.getKind() == RestrictionKind.RESTRICTION_KIND_OPT_OUT,
+                "event_id=%s is set on an exemption, which applies to all events",
+                restriction.getEventId());
+    }
+
+    static void checkEntry(ControlEntry entry) {
+        checkTime("time_millis", entry.getTimeMillis());
+        switch (entry.getEntryCase()) {
+            case INITIALIZE_CELL_ID -> checkId("initialize_cell_id", entry.getInitializeCellId());
+            case REGISTRY_CHANGE -> checkRegistryChange(entry.getRegistryChange());
+            case EVENT_SPEC -> checkEventSpec(entry.getEventSpec());
+            case ROUND -> {
+                checkTime("not_before_millis", entry.getRound().getNotBeforeMillis());
+                checkActions(entry.getRound().getDefaultActions());
+            }
+            case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
+            case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
+            case ADVANCE_TIME, FRAGMENT -> {}
+            case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
+        }
+    }
+
+    private static void checkRegistryChange(RegistryChange change) {
+        checkRange("center_sequence", change.getCenterSequence(), 1, Long.MAX_VALUE);
+        switch (change.getChangeCase()) {
+            case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
+            case ENROLL_DEVICES -> change.getEnrollDevices().getDevicesList().forEach(RegionInputs::checkDeviceRecord);
+            case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
+            case SET_KEY_GENERATIONS ->
+                checkSameLength(
+                        "key_generations",
+                        change.getSetKeyGenerations().getKeyGenerationsCount(),
+                        change.getSetKeyGenerations().getDeviceIdsCount());
+            case PUT_PROGRAM -> checkProgram(change.getPutProgram());
+            case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
+            case FINISH_REBUILD, RELEASE_DEVICES, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}
+            case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");
+        }
+    }
+
+    private static void checkTransferRecord(TransferRecord record) {
+        checkDeviceRecord(record.getDevice());
+        checkTime("transfer_millis", record.getTransferMillis());
+        checkTime("last_release_millis", record.getLastReleaseMillis());
+        record.getRestrictionsList().forEach(RegionInputs::checkRestriction);
+    }
+
+    private static void checkLocalOptOuts(LocalOptOutEntry entry) {
+        checkSameLength("counters", entry.getCountersCount(), entry.getDeviceIndexesCount());
+        checkSameLength("is_opted_out", entry.getIsOptedOutCount(), entry.getDeviceIndexesCount());
+    }
+
+    private static void checkLocalAction(LocalAction action) {
+        checkArgument(!action.getRequestId().isEmpty(), "request_id is empty");
+        switch (action.getActionCase()) {
+            case CANCEL -> {
+                action.getCancel().getEventIdsList().forEach(eventId -> checkId("event_id", eventId));
+                checkDuration("ramp_millis", action.getCancel().getRampMillis());
+            }
+            case ADD_RESTRICTION -> checkRestriction(action.getAddRestriction());
+            case REMOVE_RESTRICTIONS -> {}
+            case ACTION_NOT_SET -> throw new IllegalArgumentException("The local action is empty");
+        }
+    }
+
+    private static void checkActions(ActionSettings actions) {
+        DeviceType.ALL.forEach(deviceType -> ShadowView.createAction(actions, deviceType));
+    }
+
+    private static void checkId(String name, String id) {
+        checkArgument(!id.isEmpty(), "%s is empty", name);
+        Limits.checkIdentifier(name, id);
+    }
+
+    private static void checkSameLength(String name, int length, int expectedLength) {
+        checkArgument(length == expectedLength, "%s has %s elements; expected %s", name, length, expectedLength);
+    }
+
+    private static void checkTime(String name, long timeMillis) {
+        checkRange(name, timeMillis, 0, MAX_TIME_MILLIS);
+    }
+
+    private static void checkDuration(String name, long durationMillis) {
+        checkRange(name, durationMillis, 0, MAX_DURATION.toMillis());
+    }
+
+    private static void checkRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + ".." + maximum);
+        }
+    }
+}

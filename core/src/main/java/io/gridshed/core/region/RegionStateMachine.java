@@ -1,0 +1,271 @@
+package io.gridshed.core.region;
+
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Derives a region's control state from its committed log.
+ *
+ * <p>One thread calls {@link #applyEntry}, {@link #captureSnapshot} and {@link #restoreSnapshot}. Any thread may call
+ * the other methods. Returned bitmaps must not be modified unless they are documented as new.
+ */
+public final class RegionStateMachine implements RegionState {
+    /** The {@code format_version} of the entries that this class applies. */
+    public static final int ENTRY_FORMAT_VERSION = 1;
+
+    private volatile RegionData data = new RegionData();
+    private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
+    private final ShadowTable shadows = new ShadowView(() -> data);
+    private final List<RegionListener> listeners = new CopyOnWriteArrayList<>();
+
+    /** Starts an entry of the current format. */
+    public static ControlEntry.Builder createEntry(long timeMillis) {
+        return ControlEntry.newBuilder().setFormatVersion(ENTRY_FORMAT_VERSION).setTimeMillis(timeMillis);
+    }
+
+    /**
+     * Applies the committed entry at {@code logIndex}, then notifies the listeners.
+     *
+     * @throws IllegalStateException if the index does not advance or the entry has another format. The node must stop,
+     *     since skipping an entry that other nodes apply would make it diverge.
+     */
+    public ControlResult applyEntry(long logIndex, ControlEntry entry) {
+        checkState(
+                logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
+        ControlResult result = checkAndApply(logIndex, entry);
+        ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
+        data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
+        notifyListeners(data.shadows.drainChangedDevices(), changedEvents);
+        return result;
+    }
+
+    /** Captures the state in a few milliseconds. Any thread may consume the stream, while entries are applied. */
+    public Stream<SnapshotPart> captureSnapshot() {
+        return data.captureParts();
+    }
+
+    /** Replaces the state, or throws {@link IllegalArgumentException} and changes nothing. */
+    public void restoreSnapshot(Iterator<SnapshotPart> parts) {
+        data = RegionData.restoreParts(parts);
+        notifyListeners(RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), getEvents());
+    }
+
+    /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
+    public boolean isWorkDue(long timeMillis) {
+        RegionData currentData = data;
+        return currentData.restrictions.isEndDue(timeMillis)
+                || currentData.programs.isSeasonDue(timeMillis)
+                || currentData.events.getUnfinishedEvents().stream()
+                        .anyMatch(tracked -> EventLifecycle.isWorkDue(tracked, timeMillis));
+    }
+
+    @Override
+    public DeviceRegistry getRegistry() {
+        return registry;
+    }
+
+    @Override
+    public ShadowTable getShadows() {
+        return shadows;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return data.header.getAppliedIndex();
+    }
+
+    @Override
+    public long getLoggedTimeMillis() {
+        return data.header.getLoggedTimeMillis();
+    }
+
+    @Override
+    public long getEpoch() {
+        return data.header.getEpoch();
+    }
+
+    @Override
+    public boolean isDispatchEnabled() {
+        RegionHeader header = data.header;
+        return header.getEpoch() > 0 && !header.getIsRebuilding();
+    }
+
+    @Override
+    public ImmutableList<RegionEvent> getEvents() {
+        return data.events.getEvents();
+    }
+
+    @Override
+    public Optional<RegionEvent> findEvent(String eventId) {
+        return data.events.findEvent(eventId).map(TrackedEvent::event);
+    }
+
+    @Override
+    public RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
+        return new Eligibility(data, spec, timeMillis).findEligibleDevices();
+    }
+
+    @Override
+    public Program getProgram(String name) {
+        return data.programs.getProgram(name);
+    }
+
+    @Override
+    public void addListener(RegionListener listener) {
+        listeners.add(listener);
+    }
+
+    public RegionHeader getHeader() {
+        return data.header;
+    }
+
+    public boolean isTokenRevoked(String tokenId) {
+        return data.revokedTokenIds.contains(tokenId);
+    }
+
+    /** Returns a new bitmap. */
+    public RoaringBitmap findOwnedDevices() {
+        return data.devices.findOwnedDevices(_ -> true);
+    }
+
+    public RoaringBitmap getExemptDevices() {
+        return data.restrictions.getExemptDevices();
+    }
+
+    /** Returns a new bitmap of the devices opted out locally, standing, or for {@code eventId}, which may be empty. */
+    public RoaringBitmap findOptedOutDevices(String eventId) {
+        RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId);
+        optedOut.or(data.devices.findOwnedDevices(this::isOptedOutLocally));
+        return optedOut;
+    }
+
+    public boolean isOptedOutLocally(int deviceIndex) {
+        return data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0;
+    }
+
+    /** Returns the devices that a restriction covers, or nothing if it is unknown, removed or past its end. */
+    public Optional<RoaringBitmap> findRestrictedDevices(String restrictionId) {
+        return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
+    }
+
+    /** Returns the restrictions that cover a device, without their lists of devices and homes. */
+    public ImmutableList<Restriction> findRestrictions(int deviceIndex) {
+        return data.restrictions.getRestrictions().stream()
+                .filter(active -> active.devices().contains(deviceIndex))
+                .map(ActiveRestriction::getSummary)
+                .collect(toImmutableList());
+    }
+
+    /** Returns whether the device's state is still the release of its first enrollment. */
+    public boolean isNeverCommanded(int deviceIndex) {
+        return data.shadows.getShadow(deviceIndex).getKind() == ShadowKind.SHADOW_KIND_ENROLLMENT;
+    }
+
+    public long getLastAuditSequence() {
+        return data.auditLog.getLastSequence();
+    }
+
+    /** Returns up to {@code maxCount} records of the region's own audit log, oldest first. */
+    public ImmutableList<LocalAuditRecord> getAuditRecords(long afterSequence, int maxCount) {
+        return data.auditLog.getRecords(afterSequence, maxCount);
+    }
+
+    public Optional<LocalAuditRecord> findAuditRecord(String requestId) {
+        return data.auditLog.findRecord(requestId);
+    }
+
+    private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
+        checkState(
+                entry.getFormatVersion() == ENTRY_FORMAT_VERSION,
+                "The entry at logIndex=%s has format_version=%s; expected %s",
+                logIndex,
+                entry.getFormatVersion(),
+                ENTRY_FORMAT_VERSION);
+        var context = new EntryContext(getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()));
+        RoundEntry round = entry.getRound();
+        RoaringBitmap additions;
+        RoaringBitmap releases;
+        ControlEntry assembledEntry = null;
+        try {
+            RegionInputs.checkEntry(entry);
+            additions = Bitmaps.decodeBitmap(round.getAddedDevices());
+            releases = Bitmaps.decodeBitmap(round.getReleasedDevices());
+            if (entry.hasFragment()) {
+                Optional<ByteString> content = data.fragments.addFragment(entry.getFragment(), context.timeMillis());
+                assembledEntry = content.isPresent() ? ControlEntry.parseFrom(content.get()) : null;
+            }
+        } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
+            return context.createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()));
+        }
+        data.header = data.header.toBuilder()
+                .setLoggedTimeMillis(context.timeMillis())
+                .build();
+        data.fragments.discardTimedOutEntries(context.timeMillis());
+        ControlResult success = context.createResult().build();
+        return switch (entry.getEntryCase()) {
+            case INITIALIZE_CELL_ID -> {
+                if (data.header.getCellId().isEmpty()) {
+                    data.header = data.header.toBuilder()
+                            .setCellId(entry.getInitializeCellId())
+                            .build();
+                }
+                yield success;
+            }
+            case REGISTRY_CHANGE -> new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
+            case EVENT_SPEC -> {
+                new EventLifecycle(data, context).deliverSpec(entry.getEventSpec());
+                yield success;
+            }
+            case ROUND -> new RoundApplier(data, context, round).applyRound(additions, releases);
+            case ADVANCE_TIME -> {
+                advanceTime(context, entry.getAdvanceTime().getIsElapsedTimeInDoubt());
+                yield success;
+            }
+            case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
+            case LOCAL_ACTION -> new LocalActionApplier(data, context).applyAction(entry.getLocalAction());
+            case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
+            case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
+        };
+    }
+
+    private void advanceTime(EntryContext context, boolean isElapsedTimeInDoubt) {
+        data.restrictions.removeEndedRestrictions(context.timeMillis());
+        data.programs.startDueSeasons(context.timeMillis());
+        var lifecycle = new EventLifecycle(data, context);
+        data.events.getUnfinishedEvents().forEach(tracked -> lifecycle.advanceEvent(tracked, isElapsedTimeInDoubt));
+    }
+
+    private void notifyListeners(RoaringBitmap changedDevices, List<RegionEvent> changedEvents) {
+        for (RegionListener listener : listeners) {
+            if (!changedDevices.isEmpty()) {
+                listener.handleShadowChange(changedDevices);
+            }
+            changedEvents.forEach(listener::handleEventChange);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.SetKeyGenerations;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.TransferRecord;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies the center's ordered registry changes, each at most once. */
+final class RegistryChangeApplier {
+    private final RegionData data;
+    private final EntryContext context;
+
+    RegistryChangeApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    ControlResult applyChange(RegistryChange change) {
+        if (change.getCenterSequence() <= data.header.getLastCenterSequence()) {
+            ControlResult.Builder result = context.createResult();
+            new EnrollmentApplier(data, context).addTransferRecords(change.getReleaseDevices(), result);
+            return result.build();
+        }
+        if (context.epoch() == 0 && !change.hasSetEpoch()) {
+            return context.createRejection(
+                    Rejection.REJECTION_NO_EPOCH, "cell_id=" + data.header.getCellId() + " has no epoch");
+        }
+        ControlResult result = applyNewChange(change);
+        if (result.getRejection() == Rejection.REJECTION_NONE) {
+            data.header = data.header.toBuilder()
+                    .setLastCenterSequence(change.getCenterSequence())
+                    .build();
+        }
+        return result;
+    }
+
+    private ControlResult applyNewChange(RegistryChange change) {
+        ControlResult.Builder result = context.createResult();
+        var enrollment = new EnrollmentApplier(data, context);
+        switch (change.getChangeCase()) {
+            case SET_EPOCH -> result.mergeFrom(setEpoch(change.getSetEpoch()));
+            case FINISH_REBUILD ->
+                data.header = data.header.toBuilder().setIsRebuilding(false).build();
+            case ENROLL_DEVICES ->
+                result.mergeFrom(
+                        enrollment.enrollDevices(change.getEnrollDevices().getDevicesList()));
+            case RELEASE_DEVICES -> {
+                enrollment.releaseOwnership(change.getReleaseDevices(), result);
+                enrollment.addTransferRecords(change.getReleaseDevices(), result);
+            }
+            case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
+            case SET_KEY_GENERATIONS -> raiseKeyGenerations(change.getSetKeyGenerations(), result);
+            case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
+            case ADD_RESTRICTION ->
+                result.mergeFrom(new RestrictionApplier(data, context).addRestriction(change.getAddRestriction()));
+            case REMOVE_RESTRICTIONS ->
+                data.restrictions.removeRestrictions(
+                        change.getRemoveRestrictions().getRestrictionIdsList());
+            case REVOKE_TOKENS ->
+                data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
+            case CHANGE_NOT_SET -> throw new IllegalStateException("An empty registry change passed validation");
+        }
+        return result.build();
+    }
+
+    private ControlResult setEpoch(SetEpoch request) {
+        if (!request.getCellId().equals(data.header.getCellId())) {
+            return context.createRejection(
+                    Rejection.REJECTION_WRONG_CELL,
+                    "cell_id=" + request.getCellId() + " differs from this cell_id=" + data.header.getCellId());
+        }
+        if (request.getEpoch() <= context.epoch()) {
+            return createStaleEpochRejection(request.getEpoch(), context.epoch());
+        }
+        data.header = data.header.toBuilder()
+                .setEpoch(request.getEpoch())
+                .setIsRebuilding(request.getIsRebuild() || data.header.getIsRebuilding())
+                .build();
+        if (request.getIsRebuild()) {
+            // The devices may hold commands from entries that this log has lost. The new epoch supersedes them all.
+            EntryContext rebuild = context.withEpoch(request.getEpoch());
+            RoaringBitmap idle = data.devices.findOwnedDevices(_ -> true);
+            idle.andNot(data.events.releaseFromAllEvents(idle, AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, rebuild));
+            data.shadows.commandDevices(
+                    idle, rebuild.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
+        }
+        return context.createResult().build();
+    }
+
+    private ControlResult adoptDevices(AdoptDevices adoption) {
+        for (TransferRecord record : adoption.getRecordsList()) {
+            if (adoption.getEpoch() <= record.getEpoch()) {
+                return createStaleEpochRejection(adoption.getEpoch(), record.getEpoch());
+            }
+        }
+        long epoch = Math.max(context.epoch(), adoption.getEpoch());
+        data.header = data.header.toBuilder().setEpoch(epoch).build();
+        return new EnrollmentApplier(data, context.withEpoch(epoch)).adoptDevices(adoption.getRecordsList());
+    }
+
+    private void raiseKeyGenerations(SetKeyGenerations request, ControlResult.Builder result) {
+        for (int position = 0; position < request.getDeviceIdsCount(); position++) {
+            int deviceIndex = data.registry.findDeviceIndex(request.getDeviceIds(position));
+            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+                result.addSkippedDeviceIds(request.getDeviceIds(position));
+            } else {
+                data.devices.raiseValue(DeviceField.KEY_GENERATION, deviceIndex, request.getKeyGenerations(position));
+            }
+        }
+    }
+
+    private ControlResult createStaleEpochRejection(long epoch, long previousEpoch) {
+        return context.createRejection(
+                Rejection.REJECTION_STALE_EPOCH,
+                "epoch=" + epoch + " is not above the previous epoch=" + previousEpoch);
+    }
+}

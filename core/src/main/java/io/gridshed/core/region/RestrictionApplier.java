@@ -1,0 +1,77 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies exemptions and opt-outs, and releases the devices concerned in the same entry. */
+final class RestrictionApplier {
+    private final RegionData data;
+    private final EntryContext context;
+
+    RestrictionApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    ControlResult addRestriction(Restriction restriction) {
+        ControlResult.Builder result = context.createResult();
+        RoaringBitmap devices = data.findOwnedDevices(restriction.getDeviceIdsList(), result::addSkippedDeviceIds);
+        devices.or(data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList()));
+        Optional<Restriction> active = data.restrictions.addRestriction(restriction, devices);
+        if (active.isPresent()) {
+            result.setAddedCount(devices.getCardinality());
+            releaseDevices(active.get(), devices);
+        }
+        return result.build();
+    }
+
+    ControlResult applyLocalOptOuts(LocalOptOutEntry entry) {
+        var optedOut = new RoaringBitmap();
+        for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
+            if (isNewerOptOut(entry, position) && entry.getIsOptedOut(position)) {
+                optedOut.add(entry.getDeviceIndexes(position));
+            }
+        }
+        // A gateway withholds curtailments until it reads the device's counter, so the release is written first.
+        RoaringBitmap released =
+                data.events.releaseFromAllEvents(optedOut, AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT, context);
+        for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
+            if (isNewerOptOut(entry, position)) {
+                int deviceIndex = entry.getDeviceIndexes(position);
+                data.devices.setValue(
+                        DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, entry.getIsOptedOut(position) ? 1 : 0);
+                data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, entry.getCounters(position));
+            }
+        }
+        return context.createResult()
+                .setReleasedCount(released.getCardinality())
+                .build();
+    }
+
+    private boolean isNewerOptOut(LocalOptOutEntry entry, int position) {
+        int deviceIndex = entry.getDeviceIndexes(position);
+        return data.registry.isOwned(deviceIndex)
+                && Integer.compareUnsigned(entry.getCounters(position), data.registry.getOptOutCounter(deviceIndex))
+                        > 0;
+    }
+
+    private void releaseDevices(Restriction restriction, RoaringBitmap devices) {
+        AssignmentCause cause = restriction.getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION
+                ? AssignmentCause.ASSIGNMENT_CAUSE_EXEMPTION
+                : AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT;
+        if (restriction.getEventId().isEmpty()) {
+            data.events.releaseFromAllEvents(devices, cause, context);
+        } else {
+            data.events
+                    .findEvent(restriction.getEventId())
+                    .ifPresent(tracked ->
+                            data.events.putEvent(data.events.releaseDevices(tracked, devices, cause, context)));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.gridshed.core.region;
+
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.StoredRestriction;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Exemptions and operators' opt-outs. The apply thread writes; any thread reads. Stored bitmaps are immutable. */
+final class RestrictionStore {
+    /** @param restriction has its homes, but no device identifiers */
+    record ActiveRestriction(Restriction restriction, RoaringBitmap devices) {
+        /** Returns the restriction without its homes. */
+        Restriction getSummary() {
+            return restriction.toBuilder().clearHomeIds().build();
+        }
+    }
+
+    /** What a restriction forbids. An empty {@code eventId} stands for all events. */
+    private record Effect(RestrictionKind kind, String eventId) {
+        static Effect fromRestriction(Restriction restriction) {
+            return new Effect(restriction.getKind(), restriction.getEventId());
+        }
+    }
+
+    private static final RoaringBitmap NO_DEVICES = new RoaringBitmap();
+
+    private final Map<String, ActiveRestriction> restrictions = new ConcurrentSkipListMap<>();
+    private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
+    private final Set<String> removedIds = new LinkedHashSet<>();
+    private volatile long earliestEndMillis = Long.MAX_VALUE;
+
+    RoaringBitmap getExemptDevices() {
+        return devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_EXEMPTION, ""), NO_DEVICES);
+    }
+
+    /** Returns a new bitmap of the devices with an operator's opt-out that is standing or names {@code eventId}. */
+    RoaringBitmap findOptedOutDevices(String eventId) {
+        return RoaringBitmap.or(
+                devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, ""), NO_DEVICES),
+                devicesByEffect.getOrDefault(
+                        new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, eventId), NO_DEVICES));
+    }
+
+    /** Returns the restrictions in the order of their identifiers. */
+    Collection<ActiveRestriction> getRestrictions() {
+        return restrictions.values();
+    }
+
+    Optional<ActiveRestriction> findRestriction(String restrictionId) {
+        return Optional.ofNullable(restrictions.get(restrictionId));
+    }
+
+    /**
+     * Adds a restriction, or adds devices and homes to the one with its identifier.
+     *
+     * @return the restriction now in force, or nothing if the identifier was removed
+     */
+    Optional<Restriction> addRestriction(Restriction added, RoaringBitmap addedDevices) {
+        String restrictionId = added.getRestrictionId();
+        if (removedIds.contains(restrictionId)) {
+            return Optional.empty();
+        }
+        ActiveRestriction previous = restrictions.getOrDefault(restrictionId, new ActiveRestriction(added, NO_DEVICES));
+        Restriction merged = previous.restriction().toBuilder()
+                .clearDeviceIds()
+                .clearHomeIds()
+                .addAllHomeIds(ImmutableSet.<String>builder()
+                        .addAll(previous.restriction().getHomeIdsList())
+                        .addAll(added.getHomeIdsList())
+                        .build())
+                .build();
+        restrictions.put(
+                restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
+        Effect effect = Effect.fromRestriction(merged);
+        devicesByEffect.put(effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), addedDevices));
+        earliestEndMillis = Math.min(earliestEndMillis, getEndMillis(merged));
+        return Optional.of(merged);
+    }
+
+    /** Removes restrictions for good, also those that have not arrived yet. */
+    void removeRestrictions(List<String> restrictionIds) {
+        removedIds.addAll(restrictionIds);
+        restrictionIds.forEach(restrictions::remove);
+        rebuildIndexes();
+    }
+
+    /** Drops devices that left the region. Their restrictions travel in their transfer records. */
+    void removeDevices(RoaringBitmap removedDevices) {
+        restrictions.replaceAll((_, active) -> RoaringBitmap.intersects(active.devices(), removedDevices)
+                ? new ActiveRestriction(active.restriction(), RoaringBitmap.andNot(active.devices(), removedDevices))
+                : active);
+        rebuildIndexes();
+    }
+
+    boolean isEndDue(long timeMillis) {
+        return earliestEndMillis <= timeMillis;
+    }
+
+    void removeEndedRestrictions(long timeMillis) {
+        if (isEndDue(timeMillis)) {
+            restrictions.values().removeIf(active -> getEndMillis(active.restriction()) <= timeMillis);
+            rebuildIndexes();
+        }
+    }
+
+    Stream<SnapshotPart> captureParts() {
+        ImmutableList<SnapshotPart> removals = removedIds.stream()
+                .map(id -> SnapshotPart.newBuilder().setRemovedRestrictionId(id).build())
+                .collect(toImmutableList());
+        return Stream.concat(
+                removals.stream(),
+                ImmutableList.copyOf(restrictions.values()).stream()
+                        .map(active -> SnapshotPart.newBuilder()
+                                .setRestriction(StoredRestriction.newBuilder()
+                                        .setRestriction(active.restriction())
+                                        .setDevices(Bitmaps.encodeBitmap(active.devices())))
+                                .build()));
+    }
+
+    void restoreRemoval(String restrictionId) {
+        removedIds.add(restrictionId);
+    }
+
+    /** Call {@link #rebuildIndexes} after the last one. */
+    void restoreRestriction(StoredRestriction stored) {
+        restrictions.put(
+                stored.getRestriction().getRestrictionId(),
+                new ActiveRestriction(stored.getRestriction(), Bitmaps.decodeBitmap(stored.getDevices())));
+    }
+
+    void rebuildIndexes() {
+        Map<Effect, RoaringBitmap> rebuilt = new HashMap<>();
+        long endMillis = Long.MAX_VALUE;
+        for (ActiveRestriction active : restrictions.values()) {
+            rebuilt.computeIfAbsent(Effect.fromRestriction(active.restriction()), _ -> new RoaringBitmap())
+                    .or(active.devices());
+            endMillis = Math.min(endMillis, getEndMillis(active.restriction()));
+        }
+        devicesByEffect.putAll(rebuilt);
+        devicesByEffect.keySet().retainAll(rebuilt.keySet());
+        earliestEndMillis = endMillis;
+    }
+
+    private static long getEndMillis(Restriction restriction) {
+        return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();
+    }
+}

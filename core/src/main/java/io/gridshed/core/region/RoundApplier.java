@@ -1,0 +1,181 @@
+package io.gridshed.core.region;
+
+import com.google.common.collect.Maps;
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
+final class RoundApplier {
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    private final RegionData data;
+    private final EntryContext context;
+    private final RoundEntry round;
+
+    RoundApplier(RegionData data, EntryContext context, RoundEntry round) {
+        this.data = data;
+        this.context = context;
+        this.round = round;
+    }
+
+    ControlResult applyRound(RoaringBitmap requestedAdditions, RoaringBitmap requestedReleases) {
+        TrackedEvent tracked = data.events.findEvent(round.getEventId()).orElse(null);
+        if (tracked == null) {
+            return context.createRejection(
+                    Rejection.REJECTION_UNKNOWN_EVENT, "event_id=" + round.getEventId() + " is unknown");
+        }
+        Optional<ControlResult> rejection = findRejection(tracked.event());
+        if (rejection.isPresent()) {
+            return rejection.get();
+        }
+        RegionEvent event = tracked.event();
+        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis());
+        RoaringBitmap released = RoaringBitmap.and(requestedReleases, event.assignedDevices());
+        RoaringBitmap added = eligibility.filterDevices(
+                RoaringBitmap.andNot(requestedAdditions, RoaringBitmap.or(requestedReleases, event.assignedDevices())));
+        Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
+
+        data.events.commandRelease(event, released, context);
+        displaceDevices(added);
+        cohorts.forEach((limitEndMillis, devices) ->
+                data.shadows.commandDevices(devices, createCurtailment(tracked, limitEndMillis)));
+        RoaringBitmap.andNot(added, event.selectedDevices())
+                .forEach((int deviceIndex) -> data.devices.setValue(
+                        DeviceField.SEASON_EVENT_COUNT,
+                        deviceIndex,
+                        data.registry.getSeasonEventCount(deviceIndex) + 1));
+        data.events.putEvent(recordRound(tracked, added, released)
+                .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT)));
+        return context.createResult()
+                .setAddedCount(added.getCardinality())
+                .setReleasedCount(released.getCardinality())
+                .build();
+    }
+
+    private Optional<ControlResult> findRejection(RegionEvent event) {
+        EventSpec spec = event.getSpec();
+        if (context.epoch() == 0) {
+            return createRejection(Rejection.REJECTION_NO_EPOCH, "the region has no epoch");
+        }
+        if (data.header.getIsRebuilding()) {
+            return createRejection(Rejection.REJECTION_REBUILDING, "the cell is being rebuilt");
+        }
+        if (!event.isRunning() || context.timeMillis() >= spec.getEndMillis()) {
+            return createRejection(Rejection.REJECTION_EVENT_NOT_RUNNING, "the event is cancelled or past its end");
+        }
+        if (round.getEventRevision() != spec.getRevision()) {
+            return createRejection(
+                    Rejection.REJECTION_STALE_REVISION,
+                    "event_revision=" + round.getEventRevision() + "; expected " + spec.getRevision());
+        }
+        if (round.getPreviousRoundNumber() != event.getRoundNumber()) {
+            return createRejection(
+                    Rejection.REJECTION_STALE_ROUND,
+                    "previous_round_number=" + round.getPreviousRoundNumber() + "; expected " + event.getRoundNumber());
+        }
+        if (event.getRoundNumber() == 0 && !round.hasDesign()) {
+            return createRejection(Rejection.REJECTION_INVALID, "the first round has no design");
+        }
+        if (round.hasDesign() && !event.selectedDevices().isEmpty()) {
+            return createRejection(Rejection.REJECTION_INVALID, "the design is fixed, since devices were selected");
+        }
+        return Optional.empty();
+    }
+
+    private Optional<ControlResult> createRejection(Rejection rejection, String reason) {
+        return Optional.of(context.createRejection(
+                rejection, "Cannot apply a round of event_id=" + round.getEventId() + ": " + reason));
+    }
+
+    /** Groups {@code added} by the time at which each device reaches its program's duration limit. */
+    private Map<Long, RoaringBitmap> groupByLimitEnd(
+            TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
+        Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
+        RoaringBitmap remaining = added.clone();
+        // A device that returns to the event keeps the limit of its first curtailment.
+        tracked.limitCohorts().forEach((limitEndMillis, devices) -> {
+            if (RoaringBitmap.intersects(remaining, devices)) {
+                RoaringBitmap.and(remaining, devices)
+                        .forEach((int deviceIndex) -> addToCohort(cohorts, deviceIndex, limitEndMillis));
+                remaining.andNot(devices);
+            }
+        });
+        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+        remaining.forEach((int deviceIndex) -> {
+            long durationMillis = eligibility.getProgram(deviceIndex).getMaxEventDurationMillis();
+            addToCohort(cohorts, deviceIndex, durationMillis == 0 ? NO_LIMIT : beginMillis + durationMillis);
+        });
+        return cohorts;
+    }
+
+    private void addToCohort(Long2ObjectMap<RoaringBitmap> cohorts, int deviceIndex, long ownLimitEndMillis) {
+        // A displaced device is curtailed without a break, so its earlier limit still binds.
+        Shadow shadow = data.shadows.getShadow(deviceIndex);
+        long limitEndMillis = shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE
+                ? Math.min(ownLimitEndMillis, shadow.getLimitEndMillis())
+                : ownLimitEndMillis;
+        cohorts.computeIfAbsent(limitEndMillis, (long _) -> new RoaringBitmap()).add(deviceIndex);
+    }
+
+    private void displaceDevices(RoaringBitmap added) {
+        for (TrackedEvent other : data.events.getUnfinishedEvents()) {
+            RoaringBitmap displaced = RoaringBitmap.and(added, other.event().assignedDevices());
+            if (!displaced.isEmpty()) {
+                data.events.putEvent(EventStore.recordRelease(
+                        other, displaced, AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT, context));
+            }
+        }
+    }
+
+    private Shadow createCurtailment(TrackedEvent tracked, long limitEndMillis) {
+        EventSpec spec = tracked.event().getSpec();
+        return context.createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
+                .setEventId(spec.getEventId())
+                .setEventRevision(spec.getRevision())
+                .setActions(spec.hasActions() ? spec.getActions() : round.getDefaultActions())
+                .setNotBeforeMillis(round.getNotBeforeMillis())
+                .setLeaseStartMillis(tracked.getLeaseStartMillis(context.timeMillis()))
+                .setRestoreStartMillis(spec.getEndMillis())
+                .setRestoreWindowMillis(spec.getRestoreWindowMillis())
+                .setLimitEndMillis(limitEndMillis)
+                .build();
+    }
+
+    private TrackedEvent recordRound(TrackedEvent tracked, RoaringBitmap added, RoaringBitmap released) {
+        var change = new AssignmentChange(
+                context.epoch(),
+                context.logIndex(),
+                context.timeMillis(),
+                AssignmentCause.ASSIGNMENT_CAUSE_ROUND,
+                round.getNotBeforeMillis(),
+                added,
+                released);
+        TrackedEvent changed = tracked.withChange(change);
+        if (tracked.event().assignedDevices().isEmpty()) {
+            // No older lease exists, so the renewal interval counts from this round.
+            changed = changed.withSchedule(
+                    tracked.schedule().toBuilder().setRenewalMillis(tracked.getLeaseStartMillis(context.timeMillis())));
+        }
+        var appliedRound = new EventRound(
+                round.getPreviousRoundNumber() + 1,
+                round.getEventRevision(),
+                change,
+                changed.event().assignedDevices().getCardinality(),
+                round.getMeasurement());
+        EventDesign design =
+                round.hasDesign() ? round.getDesign() : tracked.event().design();
+        return changed.withRound(appliedRound, design, round.getControllerState());
+    }
+}

@@ -1,0 +1,114 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.util.function.Supplier;
+
+/**
+ * Derives each device's desired state from its shared {@link Shadow}.
+ *
+ * <p>The derivation is part of the log's meaning. Changing a constant here would give an issued sequence number
+ * a second content, so it needs a new {@link ShadowKind} or a new field.
+ */
+final class ShadowView implements ShadowTable {
+    private static final int DEFAULT_SETPOINT_OFFSET_TENTHS_CELSIUS = 20;
+    private static final int CYCLING_PERIOD_SECONDS = 1800;
+
+    private final Supplier<RegionData> data;
+
+    ShadowView(Supplier<RegionData> data) {
+        this.data = data;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A shadow that was replaced never returns, so identity detects any change.
+    public DesiredState getDesiredState(int deviceIndex) {
+        RegionData currentData = data.get();
+        // The writer releases a device before it changes the type or comfort limit. Columns read between two reads of
+        // the same shadow therefore belong to that shadow.
+        while (true) {
+            Shadow shadow = currentData.shadows.getShadow(deviceIndex);
+            int deviceType = currentData.devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
+            int comfortLimit = currentData.devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
+            if (currentData.shadows.getShadow(deviceIndex) == shadow) {
+                return deriveState(shadow, deviceIndex, DeviceType.ALL.get(deviceType), comfortLimit);
+            }
+        }
+    }
+
+    @Override
+    public long getEpoch(int deviceIndex) {
+        return getShadow(deviceIndex).getEpoch();
+    }
+
+    @Override
+    public long getIndex(int deviceIndex) {
+        return getShadow(deviceIndex).getIndex();
+    }
+
+    @Override
+    public long getCommandIndex(int deviceIndex) {
+        return getShadow(deviceIndex).getCommandIndex();
+    }
+
+    @Override
+    public boolean isCurtailment(int deviceIndex) {
+        return getShadow(deviceIndex).getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE;
+    }
+
+    /** @throws IllegalArgumentException if a value of {@code settings} is out of range */
+    static Action createAction(ActionSettings settings, DeviceType deviceType) {
+        return switch (deviceType) {
+            case THERMOSTAT ->
+                switch (settings.getThermostatCase()) {
+                    case CYCLING_OFF_PERCENT ->
+                        new Action.Cycling(settings.getCyclingOffPercent(), CYCLING_PERIOD_SECONDS);
+                    case SETPOINT_OFFSET_TENTHS_CELSIUS ->
+                        new Action.SetpointOffset(settings.getSetpointOffsetTenthsCelsius());
+                    case THERMOSTAT_NOT_SET -> new Action.SetpointOffset(DEFAULT_SETPOINT_OFFSET_TENTHS_CELSIUS);
+                };
+            case WATER_HEATER -> new Action.WaterHeaterShed();
+            case BATTERY ->
+                new Action.BatteryDischarge(
+                        settings.hasBatteryDischargeWatts() ? settings.getBatteryDischargeWatts() : Integer.MAX_VALUE);
+            case EV_CHARGER -> new Action.ChargingLimit(settings.getEvChargingLimitWatts());
+        };
+    }
+
+    private Shadow getShadow(int deviceIndex) {
+        return data.get().shadows.getShadow(deviceIndex);
+    }
+
+    private static DesiredState deriveState(Shadow shadow, int deviceIndex, DeviceType type, int packedComfortLimit) {
+        long restoreMillis = DeviceOffsets.getRestoreMillis(
+                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
+        Action action = Action.RELEASE;
+        ComfortLimit comfortLimit = ComfortLimit.APPLIANCE_DEFAULT;
+        long expiresAtMillis = 0;
+        if (shadow.getKind() == ShadowKind.SHADOW_KIND_RAMP) {
+            action = new Action.Release(restoreMillis);
+            comfortLimit = ComfortLimit.fromPackedInt(packedComfortLimit);
+        } else if (shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT) {
+            action = createAction(shadow.getActions(), type);
+            comfortLimit = ComfortLimit.fromPackedInt(packedComfortLimit);
+            long leaseEndMillis =
+                    DeviceOffsets.getLeaseEndMillis(shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis());
+            expiresAtMillis = Math.min(leaseEndMillis, Math.min(restoreMillis, shadow.getLimitEndMillis()));
+        }
+        return new DesiredState(
+                new SequenceNumber(shadow.getEpoch(), shadow.getIndex()),
+                shadow.getEventId(),
+                shadow.getEventRevision(),
+                action,
+                comfortLimit,
+                shadow.getNotBeforeMillis(),
+                expiresAtMillis);
+    }
+}

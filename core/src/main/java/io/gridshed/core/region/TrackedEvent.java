@@ -1,0 +1,97 @@
+package io.gridshed.core.region;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.proto.EventSchedule;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * An event with the state that only the state machine needs. It is immutable, bitmaps included.
+ *
+ * @param limitCohorts the selected devices that have a duration limit, by the time at which they reach it
+ */
+record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMap<Long, RoaringBitmap> limitCohorts) {
+    static TrackedEvent create(EventRevision revision, EventSchedule schedule) {
+        var event = new RegionEvent(
+                ImmutableList.of(revision),
+                ImmutableList.of(),
+                ImmutableList.of(),
+                EventDesign.getDefaultInstance(),
+                ControllerState.getDefaultInstance(),
+                new RoaringBitmap(),
+                new RoaringBitmap());
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.of());
+    }
+
+    /** Returns the selected devices that have reached their duration limit by {@code timeMillis}. */
+    RoaringBitmap findExhaustedDevices(long timeMillis) {
+        return RoaringBitmap.or(limitCohorts.headMap(timeMillis, true).values().iterator());
+    }
+
+    /** Returns the start of a lease that is issued at {@code timeMillis}. */
+    long getLeaseStartMillis(long timeMillis) {
+        return schedule.getIsRenewalSuspended() ? schedule.getRenewalMillis() : timeMillis;
+    }
+
+    TrackedEvent withSchedule(EventSchedule.Builder newSchedule) {
+        return new TrackedEvent(event, newSchedule.build(), limitCohorts);
+    }
+
+    TrackedEvent withRevision(EventRevision revision) {
+        return withEvent(new RegionEvent(
+                appendElement(event.revisions(), revision),
+                event.rounds(),
+                event.changes(),
+                event.design(),
+                event.controllerState(),
+                event.assignedDevices(),
+                event.selectedDevices()));
+    }
+
+    TrackedEvent withChange(AssignmentChange change) {
+        RoaringBitmap assigned = RoaringBitmap.or(event.assignedDevices(), change.addedDevices());
+        assigned.andNot(change.releasedDevices());
+        return withEvent(new RegionEvent(
+                event.revisions(),
+                event.rounds(),
+                appendElement(event.changes(), change),
+                event.design(),
+                event.controllerState(),
+                assigned,
+                RoaringBitmap.or(event.selectedDevices(), change.addedDevices())));
+    }
+
+    TrackedEvent withRound(EventRound round, EventDesign design, ControllerState controllerState) {
+        return withEvent(new RegionEvent(
+                event.revisions(),
+                appendElement(event.rounds(), round),
+                event.changes(),
+                design,
+                controllerState,
+                event.assignedDevices(),
+                event.selectedDevices()));
+    }
+
+    TrackedEvent withLimitCohorts(Map<Long, RoaringBitmap> addedCohorts) {
+        var merged = new TreeMap<Long, RoaringBitmap>(limitCohorts);
+        addedCohorts.forEach((limitEndMillis, devices) ->
+                merged.merge(limitEndMillis, devices, (first, second) -> RoaringBitmap.or(first, second)));
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged));
+    }
+
+    private TrackedEvent withEvent(RegionEvent newEvent) {
+        return new TrackedEvent(newEvent, schedule, limitCohorts);
+    }
+
+    private static <T> ImmutableList<T> appendElement(List<T> elements, T element) {
+        return ImmutableList.<T>builderWithExpectedSize(elements.size() + 1)
+                .addAll(elements)
+                .add(element)
+                .build();
+    }
+}
