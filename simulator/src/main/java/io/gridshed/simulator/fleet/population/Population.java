@@ -3,10 +3,15 @@ package io.gridshed.simulator.fleet.population;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.appliance.LoadTrace;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
+import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -101,6 +106,29 @@ public final class Population {
 
     public boolean usesMqtt(int device) {
         return drawUniform(getHome(device), "mqtt") < definition.fleet().mqttFraction();
+    }
+
+    /** @param originMillis the time at which the appliances start; earlier readings are history */
+    public ApplianceModel createApplianceModel(long originMillis) throws IOException {
+        FleetSettings settings = definition.fleet();
+        LoadTrace trace = settings.traceFile() == null ? null : LoadTrace.readFile(Path.of(settings.traceFile()), null);
+        return new ApplianceModel(
+                settings.loadModel(),
+                settings.deviceTypes(),
+                definition.behavior(),
+                trace,
+                definition.seed(),
+                originMillis);
+    }
+
+    public DeviceRow toHistoryRow(int device) {
+        return new DeviceRow(
+                formatDeviceId(device),
+                getRegion(device),
+                getFeeder(device).feederId(),
+                getType(device).getExternalName(),
+                isExempt(device),
+                isOptedOut(device));
     }
 
     public List<String> listDeviceIds(IntPredicate filter) {

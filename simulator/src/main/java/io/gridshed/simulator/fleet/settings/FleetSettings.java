@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
 import io.gridshed.simulator.appliance.LoadModel;
 import java.util.List;
@@ -59,6 +60,11 @@ public record FleetSettings(
                 deviceTypes.values().stream()
                         .mapToDouble(DeviceTypeSettings::fraction)
                         .sum());
+        ApplianceModel.checkSettings(loadModel, deviceTypes);
+        checkArgument(
+                (loadModel == LoadModel.TRACE) == (traceFile != null),
+                "trace_file=%s must be set if and only if load_model is trace",
+                traceFile);
     }
 
     /** Returns the share of the fleet that is on the hot feeders of {@code region}. */

@@ -1,0 +1,101 @@
+package io.gridshed.simulator.fleet;
+
+import com.google.common.collect.Lists;
+import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.ImportReport;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.fleet.population.Feeder;
+import io.gridshed.simulator.fleet.population.Population;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Enrolls a population through the operator API, as a utility would. Repeating it changes nothing. */
+public final class Enrollment {
+    private static final List<String> DEVICE_FILE_COLUMNS =
+            List.of("device_id", "region", "device_type", "rated_kw", "home_id", "substation", "feeder");
+
+    private Enrollment() {}
+
+    /**
+     * Imports the devices, registers their exemptions and opt-outs, and exports their credentials.
+     *
+     * @param workDirectory receives the device file and the credentials file
+     * @param progressListener receives one line of text at a time
+     * @return the credentials file, which only its owner can read
+     */
+    public static Path enrollFleet(
+            Population population, OperatorClient client, Path workDirectory, Consumer<String> progressListener)
+            throws IOException {
+        Path deviceFile = Files.createDirectories(workDirectory).resolve("enrolled-devices.csv");
+        writeDeviceFile(population, deviceFile);
+        ImportReport report = client.importDevices(
+                deviceFile,
+                false,
+                progress -> progressListener.accept(String.format(
+                        Locale.ROOT,
+                        "Imported %,d of %,d devices",
+                        progress.committedCount(),
+                        population.getDeviceCount())));
+        if (report.outcome() != Outcome.ACKNOWLEDGED) {
+            throw new IOException("The import of " + deviceFile + " was not acknowledged: " + report);
+        }
+        addExemptions(client, ExemptionKind.EXEMPTION, population.listDeviceIds(population::isExempt));
+        addExemptions(client, ExemptionKind.OPT_OUT, population.listDeviceIds(population::isOptedOut));
+        progressListener.accept("Exporting device credentials");
+        return exportCredentials(client, workDirectory);
+    }
+
+    /** Writes the credentials of all enrolled devices to a new file that only its owner can read, and returns it. */
+    public static Path exportCredentials(OperatorClient client, Path workDirectory) throws IOException {
+        Path file = Files.createTempFile(workDirectory, "device-credentials-", ".csv");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            client.exportCredentials(List.of(), output);
+        }
+        return file;
+    }
+
+    /** Writes the input of {@code device import}. */
+    public static void writeDeviceFile(Population population, Path file) throws IOException {
+        ApplianceModel appliances = population.createApplianceModel(0);
+        try (var output = new BufferedOutputStream(Files.newOutputStream(file));
+                var writer = new CsvWriter(output, DEVICE_FILE_COLUMNS)) {
+            for (int device = 0; device < population.getDeviceCount(); device++) {
+                Feeder feeder = population.getFeeder(device);
+                int ratedWatts = appliances.getEnrolledWatts(device, population.getType(device), feeder.region());
+                writer.addText(Population.formatDeviceId(device))
+                        .addText(feeder.region())
+                        .addText(population.getType(device).getExternalName())
+                        .addNumber(ratedWatts / 1000.0)
+                        .addText("h" + population.getHome(device))
+                        .addText(feeder.substation())
+                        .addText(feeder.feederId())
+                        .endRow();
+            }
+        }
+    }
+
+    private static void addExemptions(OperatorClient client, ExemptionKind kind, List<String> deviceIds)
+            throws IOException {
+        for (List<String> batch : Lists.partition(deviceIds, Checks.MAX_ID_COUNT)) {
+            String idempotencyKey =
+                    String.format(Locale.ROOT, "enrollment-%s-%s-%08x", kind, batch.getFirst(), batch.hashCode());
+            OperationResponse response =
+                    client.addExemption(idempotencyKey, ExemptionRequest.ofDevices(kind, batch, "simulated fleet"));
+            if (response.outcome() != Outcome.ACKNOWLEDGED) {
+                throw new IOException("A request with kind=" + kind + " was not acknowledged: " + response);
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.gridshed.simulator.fleet.population;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.NodeList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The credentials of the devices that one process runs, from the output of {@code device credentials}. */
+public final class FleetCredentials {
+    private static final List<String> COLUMNS = List.of("device_id", "key", "bootstrap_nodes");
+
+    private final @Nullable DeviceCredentials[] credentialsByDevice;
+
+    private FleetCredentials(int deviceCount) {
+        credentialsByDevice = new DeviceCredentials[deviceCount];
+    }
+
+    /** Reads the rows of the devices that satisfy {@code isRequired}, and ignores all others. */
+    public static FleetCredentials readFile(Path file, Population population, IntPredicate isRequired)
+            throws IOException {
+        var credentials = new FleetCredentials(population.getDeviceCount());
+        Map<String, NodeList> nodeLists = new HashMap<>();
+        try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
+            CsvReader.Column deviceId = reader.getColumn("device_id");
+            CsvReader.Column key = reader.getColumn("key");
+            CsvReader.Column nodes = reader.getColumn("bootstrap_nodes");
+            while (reader.nextRow()) {
+                int device = population.findDevice(deviceId.getText());
+                if (device < 0 || !isRequired.test(device)) {
+                    continue;
+                }
+                if (credentials.credentialsByDevice[device] != null) {
+                    throw deviceId.createError("is repeated");
+                }
+                try {
+                    credentials.credentialsByDevice[device] = new DeviceCredentials(
+                            deviceId.getText(),
+                            HexFormat.of().parseHex(key.getText()),
+                            nodeLists.computeIfAbsent(nodes.getText(), NodeList::parse));
+                } catch (IllegalArgumentException e) {
+                    throw reader.createError("invalid key or bootstrap_nodes: " + e.getMessage());
+                }
+            }
+        }
+        for (int device = 0; device < population.getDeviceCount(); device++) {
+            if (credentials.credentialsByDevice[device] == null && isRequired.test(device)) {
+                throw new InvalidInputException("%s: device_id=%s has no credentials; enroll the fleet first"
+                        .formatted(file, Population.formatDeviceId(device)));
+            }
+        }
+        return credentials;
+    }
+
+    public DeviceCredentials getCredentials(int device) {
+        return Objects.requireNonNull(credentialsByDevice[device]);
+    }
+}
