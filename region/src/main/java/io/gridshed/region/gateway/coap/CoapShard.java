@@ -1,0 +1,115 @@
+package io.gridshed.region.gateway.coap;
+
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.session.DatagramHeader;
+import io.gridshed.protocol.session.DeviceKeySource;
+import io.gridshed.protocol.session.FromDevice;
+import io.gridshed.protocol.session.NodeEndpoint;
+import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.protocol.session.SessionTable;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.region.gateway.shard.DeviceLink;
+import io.gridshed.region.gateway.shard.GatewayCore;
+import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.gridshed.region.gateway.shard.GatewayShard;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.net.InetSocketAddress;
+
+/** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
+final class CoapShard implements DeviceLink {
+    private final GatewayCore core;
+    private final GatewayShard shard;
+    private final DatagramOutput output;
+    private final SessionTable sessions = new SessionTable();
+    private final AddressTable addresses = new AddressTable();
+    private final NodeEndpoint endpoint;
+    private final DatagramHeader header = new DatagramHeader();
+    private final ByteWriter writer = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+
+    /** By slot: the key generation at its last use. Most devices keep generation 0 and have no entry. */
+    private final Int2IntOpenHashMap keyGenerations = new Int2IntOpenHashMap();
+
+    CoapShard(GatewayCore core, GatewayShard shard, ProcessSecret secret, DeviceKeySource keys, DatagramOutput output) {
+        this.core = core;
+        this.shard = shard;
+        this.output = output;
+        endpoint = new NodeEndpoint(secret, sessions, keys);
+    }
+
+    /** @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND} */
+    void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+        DatagramHeader.Kind kind = header.parse(datagram, 0, datagram.length);
+        if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+            sendRejection(sender);
+            return;
+        }
+        int slot = getCheckedSlot(deviceIndex);
+        if (kind == DatagramHeader.Kind.HELLO) {
+            core.getCounters().increment(GatewayCounter.HANDSHAKES);
+            endpoint.writeChallenge(header, deviceIndex, slot, writer);
+            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+            return;
+        }
+        switch (endpoint.verifyDatagram(header, slot)) {
+            case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
+            case FromDevice.PushResponse response -> shard.handleConfirmation(deviceIndex, response.confirmation());
+            case FromDevice.Upload upload ->
+                shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
+                    if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                        sendWritten(sender, writeDeadlineNanos);
+                    }
+                });
+            case FromDevice.Rejection.NO_SESSION -> sendRejection(sender);
+            case FromDevice.Rejection.REPLAY -> core.getCounters().increment(GatewayCounter.MESSAGES_REPLAYED);
+            case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
+                core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+        }
+    }
+
+    @Override
+    public void sendPush(int deviceIndex, Command command, long writeDeadlineNanos) {
+        int slot = getCheckedSlot(deviceIndex);
+        if (endpoint.writePush(deviceIndex, slot, command, writer) != NodeEndpoint.NO_SESSION) {
+            sendWritten(addresses.getAddress(slot), writeDeadlineNanos);
+        }
+    }
+
+    /** Any thread may call this; the value may be out of date. */
+    int getSessionCount() {
+        return sessions.getSessionCount();
+    }
+
+    private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, InetSocketAddress sender) {
+        if (sync.isNewest()) {
+            addresses.setAddress(slot, sender);
+        }
+        shard.handleSync(deviceIndex, sync.request(), sync.isNewest() ? this : null, (reply, writeDeadlineNanos) -> {
+            if (endpoint.writeSyncReply(sync.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                sendWritten(sender, writeDeadlineNanos);
+            }
+        });
+    }
+
+    /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */
+    private int getCheckedSlot(int deviceIndex) {
+        int slot = core.getLayout().getSlot(deviceIndex);
+        int keyGeneration = core.getRegistry().getKeyGeneration(deviceIndex);
+        if (keyGeneration != keyGenerations.get(slot)) {
+            keyGenerations.put(slot, keyGeneration);
+            sessions.closeSession(slot);
+        }
+        return slot;
+    }
+
+    private void sendRejection(InetSocketAddress sender) {
+        core.getCounters().increment(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        NodeEndpoint.writeRejection(header, writer);
+        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+    }
+
+    private void sendWritten(InetSocketAddress destination, long writeDeadlineNanos) {
+        output.sendDatagram(writer.getArray(), writer.getLength(), destination, writeDeadlineNanos);
+    }
+}

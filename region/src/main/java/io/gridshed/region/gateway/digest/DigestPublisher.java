@@ -1,0 +1,115 @@
+package io.gridshed.region.gateway.digest;
+
+import io.gridshed.api.gateway.proto.Digest;
+import io.gridshed.api.gateway.proto.GatewayServiceGrpc;
+import io.gridshed.api.gateway.proto.ListObservationsRequest;
+import io.gridshed.api.gateway.proto.PublishDigestsRequest;
+import io.gridshed.core.observation.DeviceObservations;
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends this node's digests to each peer, from a thread and a bounded queue per peer, so that a dead peer delays no
+ * other. A lost digest is not sent again: the device's next sync replaces it.
+ */
+public final class DigestPublisher implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DigestPublisher.class);
+    private static final int QUEUE_CAPACITY = 128;
+    private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Shards publish within one poll interval of each other; waiting for them all saves RPCs. */
+    private static final Duration LINGER = Duration.ofMillis(6);
+
+    private final String region;
+    private final List<BlockingQueue<Digest>> queues = new ArrayList<>();
+    private final LongAdder droppedCount = new LongAdder();
+    private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("gateway-digest-", 0).daemon().factory());
+
+    private DigestPublisher(String region) {
+        this.region = region;
+    }
+
+    /** Starts publishing, and copies what the peers have observed so far into {@code observations}. */
+    public static DigestPublisher start(String region, List<Channel> peers, DeviceObservations observations) {
+        var publisher = new DigestPublisher(region);
+        for (Channel peer : peers) {
+            var queue = new ArrayBlockingQueue<Digest>(QUEUE_CAPACITY);
+            publisher.queues.add(queue);
+            publisher.executor.execute(() -> publisher.sendDigests(peer, queue));
+            publisher.executor.execute(() -> publisher.copyObservations(peer, observations));
+        }
+        return publisher;
+    }
+
+    /** Queues {@code digest} for every peer without blocking. */
+    public void publishDigest(Digest digest) {
+        for (BlockingQueue<Digest> queue : queues) {
+            if (!queue.offer(digest)) {
+                droppedCount.increment();
+            }
+        }
+    }
+
+    /** Returns the number of digests, counted per peer, that met a full queue or a failed RPC. */
+    public long getDroppedCount() {
+        return droppedCount.sum();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void sendDigests(Channel peer, BlockingQueue<Digest> queue) {
+        try {
+            while (true) {
+                List<Digest> digests = new ArrayList<>(List.of(queue.take()));
+                Thread.sleep(LINGER);
+                queue.drainTo(digests);
+                sendRequest(peer, digests);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void sendRequest(Channel peer, List<Digest> digests) {
+        try {
+            var _ = GatewayServiceGrpc.newBlockingStub(peer)
+                    .withDeadlineAfter(PUBLISH_TIMEOUT)
+                    .publishDigests(PublishDigestsRequest.newBuilder()
+                            .setRegion(region)
+                            .addAllDigests(digests)
+                            .build());
+        } catch (StatusRuntimeException e) {
+            droppedCount.add(digests.size());
+            LOGGER.debug("Cannot publish digests to peer={}: {}", peer.authority(), e.getStatus());
+        }
+    }
+
+    /** Without this, a restarted node that became leader would find few candidates for a keepalive interval. */
+    private void copyObservations(Channel peer, DeviceObservations observations) {
+        try {
+            GatewayServiceGrpc.newBlockingStub(peer)
+                    .withDeadlineAfter(LIST_TIMEOUT)
+                    .listObservations(ListObservationsRequest.newBuilder()
+                            .setRegion(region)
+                            .build())
+                    .forEachRemaining(digest -> Digests.applyDigest(digest, observations));
+        } catch (StatusRuntimeException e) {
+            LOGGER.debug("Cannot copy the observations of peer={}: {}", peer.authority(), e.getStatus());
+        }
+    }
+}

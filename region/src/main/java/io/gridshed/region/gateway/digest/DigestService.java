@@ -1,0 +1,83 @@
+package io.gridshed.region.gateway.digest;
+
+import io.gridshed.api.gateway.proto.Digest;
+import io.gridshed.api.gateway.proto.GatewayServiceGrpc;
+import io.gridshed.api.gateway.proto.ListObservationsRequest;
+import io.gridshed.api.gateway.proto.PublishDigestsRequest;
+import io.gridshed.api.gateway.proto.PublishDigestsResponse;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.observation.DeviceObservations;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+
+/** Receives the digests of the other nodes of the cell, and gives a node that has just started all observations. */
+public final class DigestService extends GatewayServiceGrpc.GatewayServiceImplBase {
+    private final String region;
+    private final DeviceRegistry registry;
+    private final DeviceObservations observations;
+
+    public DigestService(String region, DeviceRegistry registry, DeviceObservations observations) {
+        this.region = region;
+        this.registry = registry;
+        this.observations = observations;
+    }
+
+    @Override
+    public void publishDigests(PublishDigestsRequest request, StreamObserver<PublishDigestsResponse> response) {
+        if (!rejectOtherRegion(request.getRegion(), response)) {
+            request.getDigestsList().forEach(digest -> Digests.applyDigest(digest, observations));
+            response.onNext(PublishDigestsResponse.getDefaultInstance());
+            response.onCompleted();
+        }
+    }
+
+    @Override
+    public void listObservations(ListObservationsRequest request, StreamObserver<Digest> response) {
+        if (!rejectOtherRegion(request.getRegion(), response)) {
+            var stream = (ServerCallStreamObserver<Digest>) response;
+            stream.setOnReadyHandler(new ObservationWriter(stream));
+        }
+    }
+
+    private boolean rejectOtherRegion(String requestRegion, StreamObserver<?> response) {
+        if (requestRegion.equals(region)) {
+            return false;
+        }
+        response.onError(Status.FAILED_PRECONDITION
+                .withDescription("region=" + requestRegion + " is not this node's region=" + region)
+                .asException());
+        return true;
+    }
+
+    /** Writes digests while the stream has room, so that a slow peer holds little memory. */
+    private final class ObservationWriter implements Runnable {
+        private final ServerCallStreamObserver<Digest> stream;
+        private final int deviceCount = registry.getDeviceCount();
+        private int nextDeviceIndex;
+        private boolean isCompleted;
+
+        ObservationWriter(ServerCallStreamObserver<Digest> stream) {
+            this.stream = stream;
+        }
+
+        @Override
+        public void run() {
+            while (!isCompleted && stream.isReady()) {
+                Digest.Builder digest = Digest.newBuilder();
+                for (;
+                        nextDeviceIndex < deviceCount && digest.getDeviceIndexCount() < Digests.TARGET_DEVICE_COUNT;
+                        nextDeviceIndex++) {
+                    if (observations.getLastHeardMillis(nextDeviceIndex) != DeviceObservations.NONE) {
+                        Digests.addDevice(digest, observations, nextDeviceIndex);
+                    }
+                }
+                stream.onNext(digest.build());
+                if (nextDeviceIndex == deviceCount) {
+                    isCompleted = true;
+                    stream.onCompleted();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.gridshed.region.gateway.shard;
+
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.Confirmation;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.UploadReply;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Serves the devices of one shard, in strict order of priority: releases, confirmations and curtailments, syncs,
+ * current readings. Backlog, the fifth priority, has {@link BacklogWorker}s.
+ *
+ * <p>A transport submits a task to one of the queues from any thread. The task runs inside {@link #runOnce},
+ * authenticates its message and calls a {@code handle} method. All other methods belong to the shard's thread.
+ */
+public final class GatewayShard implements Worker {
+    private static final int QUEUE_CAPACITY = 1 << 16;
+
+    private final GatewayCore core;
+    private final int shardIndex;
+    private final TaskQueue confirmationQueue;
+    private final TaskQueue requestQueue;
+    private final SessionStates sessions = new SessionStates();
+    private final DeviceRateLimiter rateLimiter;
+    private final ObservationRecorder recorder;
+    private final PushScheduler pushes;
+    private final SyncResponder syncs;
+    private final UploadBatcher uploads;
+    private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
+    private long nowMillis;
+
+    GatewayShard(GatewayCore core, int shardIndex) {
+        this.core = core;
+        this.shardIndex = shardIndex;
+        confirmationQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
+        requestQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
+        rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
+        recorder = new ObservationRecorder(core);
+        pushes = new PushScheduler(core, shardIndex, sessions);
+        syncs = new SyncResponder(core, sessions, pushes);
+        uploads = new UploadBatcher(core, ReadingSink.Priority.CURRENT);
+    }
+
+    public TaskQueue getConfirmationQueue() {
+        return confirmationQueue;
+    }
+
+    /** Returns the queue for handshakes, syncs and current readings. */
+    public TaskQueue getRequestQueue() {
+        return requestQueue;
+    }
+
+    @Override
+    public boolean runOnce() {
+        nowMillis = core.getMonotonicMillis();
+        pushes.advanceTo(nowMillis);
+        applyShadowChanges();
+        recorder.publishDigestIfDue(nowMillis);
+        if (pushes.sendReleases(BATCH_SIZE)) {
+            // Unread confirmations of releases would cause retransmissions.
+            confirmationQueue.runTasks();
+            return true;
+        }
+        boolean hadConfirmations = confirmationQueue.runTasks();
+        if (pushes.sendCurtailments(BATCH_SIZE) || hadConfirmations) {
+            return true;
+        }
+        return syncs.sendReplies(nowMillis) || requestQueue.runTasks() || uploads.runOnce(nowMillis);
+    }
+
+    /**
+     * Records a sync and answers it, unless the device has exceeded its rate limit.
+     *
+     * @param link where to push from now on, or null if a later sync has overtaken this one
+     */
+    public void handleSync(
+            int deviceIndex, SyncRequest request, @Nullable DeviceLink link, Responder<SyncReply> responder) {
+        // An opt-out is honored whatever the device's request rate.
+        recordOptOutState(deviceIndex, request.status());
+        if (!tryAdmitRequest(deviceIndex)) {
+            return;
+        }
+        core.getCounters().increment(GatewayCounter.SYNCS);
+        if (link != null) {
+            int slot = core.getLayout().getSlot(deviceIndex);
+            sessions.recordSync(slot, request, link, nowMillis);
+            pushes.scheduleProbe(slot, request.probeDelayMillis());
+        }
+        recorder.recordStatus(deviceIndex, request.status());
+        syncs.addRequest(deviceIndex, request, responder, nowMillis);
+    }
+
+    public void handleConfirmation(int deviceIndex, Confirmation confirmation) {
+        core.getCounters().increment(GatewayCounter.CONFIRMATIONS);
+        recordOptOutState(deviceIndex, confirmation.status());
+        recorder.recordStatus(deviceIndex, confirmation.status());
+    }
+
+    /** Takes current readings. The reply follows their commit. */
+    public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
+        if (tryAdmitRequest(deviceIndex)) {
+            uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
+        }
+    }
+
+    /** Stops pushing through {@code link}, unless a newer link has already replaced it. */
+    public void handleLinkClosed(int deviceIndex, DeviceLink link) {
+        int slot = core.getLayout().getSlot(deviceIndex);
+        if (link.equals(sessions.getLink(slot))) {
+            sessions.setLink(slot, null);
+        }
+    }
+
+    /** Charges one authenticated request to the device's rate limit, and returns whether it may proceed. */
+    public boolean tryAdmitRequest(int deviceIndex) {
+        return rateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis);
+    }
+
+    /** Called by the apply thread. The changes that the shard has not taken yet merge into one bitmap. */
+    void reportShadowChange(RoaringBitmap deviceIndexes) {
+        changedDevices.updateAndGet(
+                pending -> pending == null ? deviceIndexes : RoaringBitmap.or(pending, deviceIndexes));
+    }
+
+    private void recordOptOutState(int deviceIndex, DeviceStatus status) {
+        if (status.optOutCounter() > 0) {
+            sessions.recordOptOutState(core.getLayout().getSlot(deviceIndex), status);
+            if (status.optOutCounter() > core.getRegistry().getOptOutCounter(deviceIndex)) {
+                core.getControl().submitLocalOptOut(deviceIndex, status.optOutCounter(), status.isOptedOut());
+            }
+        }
+    }
+
+    private void applyShadowChanges() {
+        RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
+        if (deviceIndexes != null) {
+            ShardLayout layout = core.getLayout();
+            deviceIndexes.forEach((int deviceIndex) -> {
+                if (layout.getShardIndex(deviceIndex) == shardIndex) {
+                    pushes.handleCommandChange(layout.getSlot(deviceIndex));
+                }
+            });
+        }
+    }
+}

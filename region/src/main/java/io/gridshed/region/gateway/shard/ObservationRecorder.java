@@ -1,0 +1,79 @@
+package io.gridshed.region.gateway.shard;
+
+import io.gridshed.api.gateway.proto.Digest;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.ShadowTable;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.region.gateway.digest.Digests;
+
+/** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
+final class ObservationRecorder {
+    /** A standby must learn of a confirmation well within its delay. */
+    private static final int URGENT_INTERVAL_MILLIS = 25;
+
+    private static final int IDLE_INTERVAL_MILLIS = 1000;
+
+    private final GatewayCore core;
+    private final ShadowTable shadows;
+    private final DeviceObservations observations;
+    private final Digest.Builder digest = Digest.newBuilder();
+    private boolean isUrgent;
+    private long previousMillis;
+
+    ObservationRecorder(GatewayCore core) {
+        this.core = core;
+        shadows = core.getControl().getState().getShadows();
+        observations = core.getObservations();
+    }
+
+    void recordStatus(int deviceIndex, DeviceStatus status) {
+        long appliedIndex = getLocalIndex(deviceIndex, status.appliedSequenceNumber());
+        recordConfirmation(deviceIndex, appliedIndex);
+        if (core.getControl().isClockValid()) {
+            long regionTimeMillis = core.getControl().getRegionTimeMillis();
+            observations.recordContact(deviceIndex, regionTimeMillis);
+            observations.recordMeasurement(
+                    deviceIndex,
+                    PowerMeasurement.packMeasurement(regionTimeMillis, status.powerWatts(), status.isCurtailing()),
+                    appliedIndex);
+        }
+        Digests.addDevice(digest, observations, deviceIndex);
+    }
+
+    /** Publishes at multiples of the interval, so that the digests of all shards share one RPC. */
+    void publishDigestIfDue(long nowMillis) {
+        int intervalMillis = isUrgent ? URGENT_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
+        boolean isDue = nowMillis / intervalMillis != previousMillis / intervalMillis
+                || digest.getDeviceIndexCount() >= Digests.TARGET_DEVICE_COUNT;
+        previousMillis = nowMillis;
+        if (isDue && digest.getDeviceIndexCount() > 0) {
+            core.getDependencies().digestOutput().accept(digest.build());
+            digest.clear();
+            isUrgent = false;
+        }
+    }
+
+    private void recordConfirmation(int deviceIndex, long appliedIndex) {
+        long previousIndex = observations.getConfirmedIndex(deviceIndex);
+        if (appliedIndex > previousIndex) {
+            observations.recordConfirmation(deviceIndex, appliedIndex);
+            long commandIndex = shadows.getCommandIndex(deviceIndex);
+            if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
+                core.getCounters().increment(GatewayCounter.COMMANDS_CONFIRMED);
+                isUrgent = true;
+            }
+        }
+    }
+
+    /**
+     * Returns the index of {@code applied} if this region issued it. An index of another epoch may come from another
+     * log, and one above the device's shadow would suppress the pushes of later commands.
+     */
+    private long getLocalIndex(int deviceIndex, SequenceNumber applied) {
+        return applied.epoch() == shadows.getEpoch(deviceIndex) && applied.index() <= shadows.getIndex(deviceIndex)
+                ? applied.index()
+                : DeviceObservations.NONE;
+    }
+}

@@ -1,0 +1,252 @@
+package io.gridshed.region.gateway.shard;
+
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.ShadowTable;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.region.gateway.shard.BarrierScheduler.Barrier;
+import io.gridshed.region.gateway.shard.GatewaySettings.PushMode;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Pushes to the devices of one shard whose command is newer than their confirmation.
+ *
+ * <p>Queues and timers hold slots, never commands. Every transmission reads the shadow table and the observations
+ * anew, so a confirmation need not touch this class, and a superseded command cannot be sent.
+ */
+final class PushScheduler {
+    private static final int UNKNOWN_ROUND_TRIP_MILLIS = 200;
+    private static final int MIN_TIMEOUT_MILLIS = 200;
+
+    /** Covers the poll intervals and queues on both sides. */
+    private static final int TIMEOUT_MARGIN_MILLIS = 50;
+
+    /** Random loss is far more common than congestion on a home link, so the first timeouts do not double. */
+    private static final int ATTEMPTS_BEFORE_BACKOFF = 3;
+
+    /** After these, the device gets its state from its next sync. */
+    private static final int MAX_ATTEMPTS = 8;
+
+    /** After this long without a sync, a device's address may belong to someone else. */
+    static final int EXPIRED_SESSION_SECONDS = 600;
+
+    /** The most that the pace lets accumulate while the shard is idle or descheduled. */
+    private static final int MAX_BURST_MILLIS = 20;
+
+    /** Bounds the time of one call that finds nothing to send. */
+    private static final int MAX_EXAMINED_COUNT = 2048;
+
+    private static final int RETRANSMISSION_TICK_MILLIS = 10;
+    private static final int PROBE_TICK_MILLIS = 500;
+    private static final byte BEFORE_STANDBY_DELAY = -1;
+
+    private final GatewayCore core;
+    private final int shardIndex;
+    private final ShadowTable shadows;
+    private final DeviceObservations observations;
+    private final SessionStates sessions;
+    private final TimingWheel timers;
+    private final TimingWheel probeTimers;
+    private final BitSet dueProbes = new BitSet();
+    private final SlotQueue releases = new SlotQueue();
+    private final SlotQueue curtailments = new SlotQueue();
+    private final double pushesPerMillisecond;
+
+    /** Per slot: whether a push is due. A queue entry without this is stale. */
+    private boolean[] isDue = new boolean[0];
+
+    /** Per slot: the transmissions of the present command, or {@link #BEFORE_STANDBY_DELAY}. */
+    private byte[] attemptCounts = new byte[0];
+
+    private double pushAllowance;
+    private long nowMillis;
+
+    PushScheduler(GatewayCore core, int shardIndex, SessionStates sessions) {
+        this.core = core;
+        this.shardIndex = shardIndex;
+        this.sessions = sessions;
+        shadows = core.getControl().getState().getShadows();
+        observations = core.getObservations();
+        nowMillis = core.getMonotonicMillis();
+        timers = new TimingWheel(RETRANSMISSION_TICK_MILLIS, nowMillis);
+        probeTimers = new TimingWheel(PROBE_TICK_MILLIS, nowMillis);
+        pushesPerMillisecond =
+                core.getSettings().maxPushesPerS() / 1000.0 / core.getLayout().shardCount();
+    }
+
+    /** Queues the retransmissions that are due, and adds to the allowance of pushes. */
+    void advanceTo(long newMillis) {
+        pushAllowance = Math.min(
+                pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
+                Math.max(1, MAX_BURST_MILLIS * pushesPerMillisecond));
+        nowMillis = newMillis;
+        timers.advanceTo(nowMillis, this::enqueueIfUnconfirmed);
+        probeTimers.advanceTo(nowMillis, slot -> {
+            dueProbes.set(slot);
+            enqueueSlot(slot);
+        });
+    }
+
+    /** Pushes once after {@code delayMillis}, confirmed or not, as a sync asked. A delay of 0 cancels that. */
+    void scheduleProbe(int slot, int delayMillis) {
+        if (delayMillis > 0) {
+            ensureCapacity(slot);
+            probeTimers.scheduleTimer(slot, delayMillis + PROBE_TICK_MILLIS);
+        } else {
+            probeTimers.cancelTimer(slot);
+        }
+    }
+
+    /** Starts pushing a command that has just changed. */
+    void handleCommandChange(int slot) {
+        if (sessions.getLink(slot) != null) {
+            ensureCapacity(slot);
+            timers.cancelTimer(slot);
+            attemptCounts[slot] = BEFORE_STANDBY_DELAY;
+            enqueueIfUnconfirmed(slot);
+        }
+    }
+
+    /** Counts a sync reply with an unconfirmed command as its first transmission, so that a lost one is repeated. */
+    void handleReplySent(int slot) {
+        if (isUnconfirmed(getDeviceIndex(slot))) {
+            ensureCapacity(slot);
+            isDue[slot] = false;
+            recordAttempt(slot, 1);
+        }
+    }
+
+    /** Sends at most {@code maxCount} releases, which need no barrier. Returns whether it did any work. */
+    boolean sendReleases(int maxCount) {
+        return sendPushes(releases, maxCount, core.getDefaultWriteDeadlineNanos());
+    }
+
+    /** Sends at most {@code maxCount} curtailments if the send window is open. Returns whether it did any work. */
+    boolean sendCurtailments(int maxCount) {
+        if (curtailments.isEmpty()) {
+            return false;
+        }
+        core.getBarriers().requestBarrier();
+        Barrier barrier = core.getBarriers().getNewestCompleted();
+        return barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos())
+                && core.getControl().isClockValid()
+                && sendPushes(curtailments, maxCount, barrier.writeDeadlineNanos());
+    }
+
+    private boolean sendPushes(SlotQueue queue, int maxCount, long writeDeadlineNanos) {
+        if (queue.isEmpty() || pushAllowance < 1) {
+            return false;
+        }
+        long regionTimeMillis = core.getControl().getRegionTimeMillis();
+        int allowedCount = (int) Math.min(maxCount, pushAllowance);
+        int sentCount = 0;
+        for (int examinedCount = 0;
+                examinedCount < MAX_EXAMINED_COUNT && sentCount < allowedCount && !queue.isEmpty();
+                examinedCount++) {
+            int slot = queue.removeSlot();
+            if (isDue[slot] && trySendPush(slot, queue == curtailments, regionTimeMillis, writeDeadlineNanos)) {
+                sentCount++;
+            }
+        }
+        pushAllowance -= sentCount;
+        return true;
+    }
+
+    private boolean trySendPush(int slot, boolean hasBarrier, long regionTimeMillis, long writeDeadlineNanos) {
+        isDue[slot] = false;
+        int deviceIndex = getDeviceIndex(slot);
+        DeviceLink link = sessions.getLink(slot);
+        int silentSeconds = sessions.getSecondsSinceSync(slot, nowMillis);
+        boolean isProbe = dueProbes.get(slot);
+        if (isProbe) {
+            dueProbes.clear(slot);
+        }
+        if (link == null || silentSeconds > EXPIRED_SESSION_SECONDS || !(isProbe || isUnconfirmed(deviceIndex))) {
+            return false;
+        }
+        boolean isSilent = silentSeconds > core.getSettings().silentSessionS();
+        boolean isStandby = isSilent || !sessions.isPrimary(slot);
+        if (isStandby && !isProbe && deferStandbyPush(slot)) {
+            return false;
+        }
+        DesiredState state = shadows.getDesiredState(deviceIndex);
+        if (state.isCurtailment()) {
+            if (!hasBarrier) {
+                enqueueIfUnconfirmed(slot);
+                return false;
+            }
+            int committedCounter = core.getRegistry().getOptOutCounter(deviceIndex);
+            if (state.expiresAtMillis() <= regionTimeMillis || sessions.isOptedOut(slot, committedCounter)) {
+                return false;
+            }
+        }
+        link.sendPush(deviceIndex, GatewayCore.createCommand(state, regionTimeMillis), writeDeadlineNanos);
+        if (isProbe && !isUnconfirmed(deviceIndex)) {
+            core.getCounters().increment(GatewayCounter.PUSHES_PROBE);
+            return true;
+        }
+        int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
+        countPush(isStandby, attemptCount);
+        recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount);
+        return true;
+    }
+
+    /**
+     * Returns whether a standby must not push now. Its delay starts when the slot reaches the head of the queue, not at
+     * the commit: all nodes work through the same order at about the same rate, so that is when the primary sends.
+     */
+    private boolean deferStandbyPush(int slot) {
+        GatewaySettings settings = core.getSettings();
+        if (attemptCounts[slot] != BEFORE_STANDBY_DELAY || settings.pushMode() == PushMode.BOTH) {
+            return false;
+        }
+        if (settings.pushMode() == PushMode.DELAYED_STANDBY) {
+            attemptCounts[slot] = 0;
+            timers.scheduleTimer(slot, settings.standbyPushDelayMs());
+        }
+        return true;
+    }
+
+    private void recordAttempt(int slot, int attemptCount) {
+        attemptCounts[slot] = (byte) attemptCount;
+        if (attemptCount < MAX_ATTEMPTS) {
+            int roundTripMillis = sessions.getRoundTripMillis(slot);
+            int timeoutMillis = Math.max(
+                    MIN_TIMEOUT_MILLIS,
+                    2 * (roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis) + TIMEOUT_MARGIN_MILLIS);
+            timers.scheduleTimer(slot, timeoutMillis << Math.max(0, attemptCount - ATTEMPTS_BEFORE_BACKOFF));
+        }
+    }
+
+    private void countPush(boolean isStandby, int attemptCount) {
+        GatewayCounter primaryCounter =
+                attemptCount == 1 ? GatewayCounter.PUSHES_FIRST : GatewayCounter.PUSHES_RETRANSMITTED;
+        core.getCounters().increment(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
+    }
+
+    private void enqueueIfUnconfirmed(int slot) {
+        if (isUnconfirmed(getDeviceIndex(slot))) {
+            enqueueSlot(slot);
+        }
+    }
+
+    private void enqueueSlot(int slot) {
+        isDue[slot] = true;
+        (shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases).addSlot(slot);
+    }
+
+    private boolean isUnconfirmed(int deviceIndex) {
+        return observations.getConfirmedIndex(deviceIndex) < shadows.getCommandIndex(deviceIndex);
+    }
+
+    private int getDeviceIndex(int slot) {
+        return core.getLayout().getDeviceIndex(shardIndex, slot);
+    }
+
+    private void ensureCapacity(int slot) {
+        if (slot >= isDue.length) {
+            isDue = Arrays.copyOf(isDue, ShardLayout.computeCapacity(slot));
+            attemptCounts = Arrays.copyOf(attemptCounts, isDue.length);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.gridshed.region.gateway.shard;
+
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.SyncRequest;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard knows from each device's last sync with this node, by slot. It holds no keys or addresses. */
+final class SessionStates {
+    private @Nullable DeviceLink[] links = new DeviceLink[0];
+    private boolean[] isPrimary = new boolean[0];
+    private char[] roundTripMillis = new char[0];
+    private int[] syncTimeSeconds = new int[0];
+
+    /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
+    private int[] optOutReports = new int[0];
+
+    void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
+        setLink(slot, link);
+        isPrimary[slot] = request.isPrimary();
+        roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
+        syncTimeSeconds[slot] = (int) (nowMillis / 1000);
+    }
+
+    void recordOptOutState(int slot, DeviceStatus status) {
+        ensureCapacity(slot);
+        int report = status.optOutCounter() << 1 | (status.isOptedOut() ? 1 : 0);
+        if (Integer.compareUnsigned(report, optOutReports[slot]) > 0) {
+            optOutReports[slot] = report;
+        }
+    }
+
+    /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
+    boolean isOptedOut(int slot, int committedCounter) {
+        return (optOutReports[slot] & 1) != 0 && optOutReports[slot] >>> 1 >= committedCounter;
+    }
+
+    /** Returns the link of the device's last sync, or null if it has none or the link has closed. */
+    @Nullable
+    DeviceLink getLink(int slot) {
+        return slot < links.length ? links[slot] : null;
+    }
+
+    void setLink(int slot, @Nullable DeviceLink link) {
+        ensureCapacity(slot);
+        // Storing an unchanged reference would still make the garbage collector scan its card.
+        if (!Objects.equals(links[slot], link)) {
+            links[slot] = link;
+        }
+    }
+
+    boolean isPrimary(int slot) {
+        return isPrimary[slot];
+    }
+
+    /** Returns the round-trip time that the device measured, or 0 if it has none. */
+    int getRoundTripMillis(int slot) {
+        return roundTripMillis[slot];
+    }
+
+    int getSecondsSinceSync(int slot, long nowMillis) {
+        return (int) (nowMillis / 1000) - syncTimeSeconds[slot];
+    }
+
+    private void ensureCapacity(int slot) {
+        if (slot >= links.length) {
+            int capacity = ShardLayout.computeCapacity(slot);
+            links = Arrays.copyOf(links, capacity);
+            isPrimary = Arrays.copyOf(isPrimary, capacity);
+            roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
+            syncTimeSeconds = Arrays.copyOf(syncTimeSeconds, capacity);
+            optOutReports = Arrays.copyOf(optOutReports, capacity);
+        }
+    }
+}

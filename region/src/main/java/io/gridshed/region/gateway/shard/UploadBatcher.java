@@ -1,0 +1,108 @@
+package io.gridshed.region.gateway.shard;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadReply;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+
+/** Batches one worker's uploads into the readings log, and acknowledges each once its batch is durable. */
+final class UploadBatcher {
+    private static final int BATCH_INTERVAL_MILLIS = 50;
+    private static final int MAX_PENDING_COUNT = 1 << 16;
+
+    private record PendingUpload(long firstIntervalStartMillis, int readingCount, Responder<UploadReply> responder) {}
+
+    private record SubmittedBatch(CompletableFuture<Void> commit, ArrayDeque<PendingUpload> uploads) {}
+
+    private final GatewayCore core;
+    private final ReadingSink sink;
+    private final ReadingSink.Priority priority;
+    private final ArrayDeque<SubmittedBatch> submittedBatches = new ArrayDeque<>();
+    private ReadingBatch openBatch = new ReadingBatch();
+    private ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
+    private long openIntervalNumber;
+    private int pendingCount;
+
+    UploadBatcher(GatewayCore core, ReadingSink.Priority priority) {
+        this.core = core;
+        this.priority = priority;
+        sink = core.getDependencies().readingSink();
+    }
+
+    void addUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder, long nowMillis) {
+        var upload = new PendingUpload(chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
+        if (!isAcceptable(deviceIndex, chunk)) {
+            sendReply(upload, false, nowMillis);
+            return;
+        }
+        byte[] encoded = chunk.getEncoded();
+        if (!openBatch.hasRoomFor(encoded.length)) {
+            submitOpenBatch();
+        }
+        if (openBatch.isEmpty()) {
+            openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
+        }
+        openBatch.add(deviceIndex, encoded, 0, encoded.length);
+        openUploads.addLast(upload);
+        pendingCount++;
+    }
+
+    /** Submits the open batch at the end of its interval, and sends one batch of replies. Returns whether it sent any. */
+    boolean runOnce(long nowMillis) {
+        if (!openBatch.isEmpty() && nowMillis / BATCH_INTERVAL_MILLIS != openIntervalNumber) {
+            submitOpenBatch();
+        }
+        SubmittedBatch oldest = submittedBatches.peekFirst();
+        if (oldest == null || !oldest.commit().isDone()) {
+            return false;
+        }
+        boolean isDurable = !oldest.commit().isCompletedExceptionally();
+        for (int sentCount = 0;
+                sentCount < Worker.BATCH_SIZE && !oldest.uploads().isEmpty();
+                sentCount++) {
+            sendReply(oldest.uploads().removeFirst(), isDurable, nowMillis);
+            pendingCount--;
+        }
+        if (oldest.uploads().isEmpty()) {
+            submittedBatches.removeFirst();
+        }
+        return true;
+    }
+
+    private boolean isAcceptable(int deviceIndex, ReadingChunk chunk) {
+        DeviceRegistry registry = core.getRegistry();
+        return pendingCount < MAX_PENDING_COUNT
+                && (priority == ReadingSink.Priority.BACKLOG
+                        || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
+                && (registry.isOwned(deviceIndex) || registry.isOwnedAt(deviceIndex, chunk.getEndMillis() - 1));
+    }
+
+    private void submitOpenBatch() {
+        submittedBatches.addLast(new SubmittedBatch(sink.submit(openBatch, priority), openUploads));
+        openBatch = new ReadingBatch();
+        openUploads = new ArrayDeque<>();
+    }
+
+    private void sendReply(PendingUpload upload, boolean isDurable, long nowMillis) {
+        UploadCredit credit = UploadCredit.NONE;
+        if (priority == ReadingSink.Priority.BACKLOG) {
+            credit = isDurable
+                    ? BacklogCreditAllocator.CONTINUATION
+                    : core.getCredits().scheduleRetry(nowMillis);
+        }
+        if (isDurable) {
+            core.getCounters().add(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
+        } else {
+            core.getCounters().increment(GatewayCounter.UPLOADS_DEFERRED);
+        }
+        upload.responder()
+                .sendReply(
+                        new UploadReply(
+                                upload.firstIntervalStartMillis(), isDurable ? upload.readingCount() : 0, credit),
+                        core.getDefaultWriteDeadlineNanos());
+    }
+}

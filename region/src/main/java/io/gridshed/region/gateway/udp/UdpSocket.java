@@ -1,0 +1,110 @@
+package io.gridshed.region.gateway.udp;
+
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.region.gateway.coap.DatagramInput;
+import io.gridshed.region.gateway.coap.DatagramOutput;
+import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.gridshed.region.gateway.shard.GatewayCounters;
+import io.gridshed.region.gateway.shard.Worker;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One UDP socket of a port. It gathers outgoing datagrams into one system call. One thread uses it. */
+final class UdpSocket implements DatagramOutput {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
+
+    private record PendingDatagram(int offset, int length, InetSocketAddress destination, long writeDeadlineNanos) {}
+
+    private final DatagramChannel channel;
+    private final TimeSource timeSource;
+    private final GatewayCounters counters;
+    private final List<PendingDatagram> pendingDatagrams = new ArrayList<>();
+    private final byte[] pendingBytes = new byte[Worker.BATCH_SIZE * Coap.MAX_DATAGRAM_LENGTH];
+    private int pendingLength;
+    private long receivedCount;
+
+    UdpSocket(DatagramChannel channel, TimeSource timeSource, GatewayCounters counters) {
+        this.channel = channel;
+        this.timeSource = timeSource;
+        this.counters = counters;
+    }
+
+    /** Binds the socket. Called on the thread of {@code eventLoop}, which must run for the result to complete. */
+    ChannelFuture bindSocket(EventLoop eventLoop, InetSocketAddress address, DatagramInput input) {
+        channel.pipeline().addLast(new SimpleChannelInboundHandler<DatagramPacket>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+                receivedCount++;
+                if (packet.content().readableBytes() > Coap.MAX_DATAGRAM_LENGTH) {
+                    counters.increment(GatewayCounter.MESSAGES_INVALID);
+                } else {
+                    input.receiveDatagram(ByteBufUtil.getBytes(packet.content()), packet.sender());
+                }
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                if (cause instanceof IOException) {
+                    // Such as an unreachable destination. The socket stays usable.
+                    counters.increment(GatewayCounter.WRITES_DROPPED);
+                    LOGGER.debug("I/O error on address={}", address, cause);
+                } else {
+                    LOGGER.error("Cannot handle a datagram on address={}", address, cause);
+                }
+            }
+        });
+        eventLoop.register(channel).syncUninterruptibly();
+        return channel.bind(address);
+    }
+
+    long getReceivedCount() {
+        return receivedCount;
+    }
+
+    @Override
+    public void sendDatagram(byte[] array, int length, InetSocketAddress destination, long writeDeadlineNanos) {
+        if (pendingDatagrams.size() == Worker.BATCH_SIZE) {
+            flushDatagrams();
+        }
+        System.arraycopy(array, 0, pendingBytes, pendingLength, length);
+        pendingDatagrams.add(new PendingDatagram(pendingLength, length, destination, writeDeadlineNanos));
+        pendingLength += length;
+    }
+
+    /** Writes the gathered datagrams, except those whose deadline passed meanwhile, as in a garbage collection. */
+    void flushDatagrams() {
+        if (pendingDatagrams.isEmpty()) {
+            return;
+        }
+        ByteBuf buffer = channel.alloc().directBuffer(pendingLength).writeBytes(pendingBytes, 0, pendingLength);
+        // While the kernel's buffer is full, Netty would queue without bound and without regard to the deadlines.
+        boolean isWritable = channel.isWritable();
+        long nowNanos = timeSource.getMonotonicNanos();
+        for (PendingDatagram datagram : pendingDatagrams) {
+            if (isWritable && nowNanos - datagram.writeDeadlineNanos() < 0) {
+                var packet = new DatagramPacket(
+                        buffer.retainedSlice(datagram.offset(), datagram.length()), datagram.destination());
+                var _ = channel.write(packet, channel.voidPromise());
+            } else {
+                counters.increment(GatewayCounter.WRITES_DROPPED);
+            }
+        }
+        channel.flush();
+        buffer.release();
+        pendingDatagrams.clear();
+        pendingLength = 0;
+    }
+}

@@ -1,0 +1,96 @@
+package io.gridshed.region.gateway.udp;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.api.node.FatalErrors;
+import io.gridshed.region.gateway.coap.DatagramInput;
+import io.gridshed.region.gateway.shard.Worker;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Drives one worker and its socket. It runs without pause while there is work, and otherwise sleeps for the poll
+ * interval whatever arrives, because a wake-up per datagram costs more than the datagram.
+ */
+final class WorkerThread implements AutoCloseable {
+    /** With a poll interval of 0, the longest wait for timers and for tasks from other threads. */
+    private static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Worker worker;
+    private final UdpSocket socket;
+    private final InetSocketAddress address;
+    private final long pollIntervalNanos;
+    private final Thread thread;
+    private final ManualIoEventLoop eventLoop;
+    private final CompletableFuture<ChannelFuture> finishedBinding = new CompletableFuture<>();
+    private volatile boolean isClosed;
+
+    WorkerThread(
+            String name,
+            Worker worker,
+            UdpSocket socket,
+            DatagramInput input,
+            InetSocketAddress address,
+            SocketProvider provider,
+            int pollIntervalMillis) {
+        this.worker = worker;
+        this.socket = socket;
+        this.address = address;
+        pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(pollIntervalMillis);
+        thread = new FastThreadLocalThread(() -> serveSocket(input), name);
+        thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((_, cause) -> FatalErrors.haltProcess(cause));
+        eventLoop = new ManualIoEventLoop(thread, provider.createIoHandlerFactory());
+    }
+
+    /** Starts the thread, and returns once its socket is bound. */
+    void startThread() throws IOException {
+        thread.start();
+        ChannelFuture binding = finishedBinding.join();
+        if (!binding.isSuccess()) {
+            throw new IOException("Cannot bind UDP address=" + address + ": " + binding.cause(), binding.cause());
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void serveSocket(DatagramInput input) {
+        ChannelFuture binding = socket.bindSocket(eventLoop, address, input);
+        while (!binding.isDone()) {
+            eventLoop.runNow();
+        }
+        finishedBinding.complete(binding);
+        while (binding.isSuccess() && !isClosed) {
+            runPass();
+        }
+        var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
+    }
+
+    private void runPass() {
+        long previousCount = socket.getReceivedCount();
+        eventLoop.runNow();
+        boolean isSocketDrained = socket.getReceivedCount() - previousCount < SocketProvider.MAX_DATAGRAMS_PER_PASS;
+        boolean hasWork = worker.runOnce();
+        socket.flushDatagrams();
+        if (hasWork || !isSocketDrained) {
+            return;
+        }
+        if (pollIntervalNanos == 0) {
+            eventLoop.run(MAX_BLOCKING_NANOS);
+        } else {
+            LockSupport.parkNanos(pollIntervalNanos);
+        }
+    }
+}
