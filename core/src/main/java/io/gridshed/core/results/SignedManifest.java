@@ -3,6 +3,7 @@ package io.gridshed.core.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.gridshed.core.results.proto.SignedDocument;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
@@ -28,6 +29,17 @@ public record SignedManifest(String document, String signature) {
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("Cannot sign with a key of algorithm=" + signingKey.getAlgorithm(), e);
         }
+    }
+
+    public static SignedManifest fromProto(SignedDocument proto) {
+        return new SignedManifest(proto.getDocument(), proto.getSignature());
+    }
+
+    public SignedDocument toProto() {
+        return SignedDocument.newBuilder()
+                .setDocument(document)
+                .setSignature(signature)
+                .build();
     }
 
     /** Returns the SHA-256 of the document, in hexadecimal. */

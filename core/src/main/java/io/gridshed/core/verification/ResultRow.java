@@ -1,5 +1,6 @@
 package io.gridshed.core.verification;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 
@@ -8,12 +9,12 @@ import java.util.Set;
  *
  * @param method the method that produced this row, which differs from the version's for batteries and fallbacks
  * @param shedWh baseline minus metered energy over the credited intervals; may be negative
- * @param meteredWh metered energy over the credited intervals
+ * @param meteredWh metered energy over those intervals
  * @param reboundWh metered minus baseline energy over the three hours after the window
  * @param grossDischargeWh energy exported during the credited intervals
  * @param missingIntervalCount intervals of the window that lack a usable reading or a baseline
  * @param selectedDays the baseline days, as days before the event day
- * @param adjustment the same-day adjustment as an exact fraction, such as {@code *6/5} or {@code +1405/3}, or empty
+ * @param adjustment the same-day adjustment as an exact fraction, such as {@code multiply 6/5} or {@code add 1405/3}, or empty
  * @param readingCount the number of readings that the row depends on
  * @param inputHash the SHA-256 of those readings, in hexadecimal
  */
@@ -29,4 +30,9 @@ public record ResultRow(
         String adjustment,
         Set<ResultFlag> flags,
         int readingCount,
-        String inputHash) {}
+        String inputHash) {
+    public ResultRow {
+        // The iteration order is part of the row's hash.
+        flags = Sets.immutableEnumSet(flags);
+    }
+}

@@ -15,6 +15,7 @@ import java.util.List;
  * @param windowStart the start of the first credited interval; every interval lies on the grid through this instant
  * @param windowEnd the end of the last credited interval
  * @param eventDays local dates of other events, which do not serve as baseline days
+ * @param lookBackDays the age of the oldest day whose readings are available; a method may have a shorter limit
  * @param minimumControlCount the number of reporting controls below which a stratum uses the fallback method
  */
 public record VerificationParameters(
@@ -25,9 +26,12 @@ public record VerificationParameters(
         ZoneId timeZone,
         List<LocalDate> holidays,
         List<LocalDate> eventDays,
+        int lookBackDays,
         int minimumControlCount) {
+    public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;
     public static final Duration MAX_WINDOW_LENGTH = Duration.ofDays(31);
+    private static final Duration REBOUND_PERIOD = Duration.ofHours(3);
 
     public VerificationParameters {
         checkArgument(intervalSeconds > 0, "interval_seconds=%s must be positive", intervalSeconds);
@@ -48,6 +52,29 @@ public record VerificationParameters(
         checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);
         holidays = ImmutableSortedSet.copyOf(holidays).asList();
         eventDays = ImmutableSortedSet.copyOf(eventDays).asList();
+    }
+
+    public VerificationParameters withLookBackDays(int days) {
+        return new VerificationParameters(
+                method,
+                windowStart,
+                windowEnd,
+                intervalSeconds,
+                timeZone,
+                holidays,
+                eventDays,
+                days,
+                minimumControlCount);
+    }
+
+    /** Returns the number of intervals in the event window. */
+    public int countWindowIntervals() {
+        return computeIntervalOffset(windowEnd);
+    }
+
+    /** Returns the number of intervals in the event window and the rebound period after it. */
+    public int countMeasuredIntervals() {
+        return countWindowIntervals() + Math.toIntExact(Math.ceilDiv(REBOUND_PERIOD.toSeconds(), intervalSeconds));
     }
 
     /** Returns the start of the interval at {@code intervalOffset}, where 0 is the window's first interval. */

@@ -1,0 +1,122 @@
+package io.gridshed.api.results;
+
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.results.proto.PageView;
+import io.gridshed.api.results.proto.ProofRequest;
+import io.gridshed.api.results.proto.ReadPageRequest;
+import io.gridshed.core.results.DeviceProof;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+
+/** The routes for one region's versions. The center serves them for every region, and a region for itself. */
+public final class RegionalResultRoutes {
+    static final String VERSIONS_PATH = "/v1/events/{event_id}/results/regions/{region}/versions";
+    static final String ROWS_PATH = VERSIONS_PATH + "/{version}/pages/{page}/rows";
+    static final String EVIDENCE_PATH = VERSIONS_PATH + "/{version}/pages/{page}/evidence";
+    static final String CHANGES_PATH = VERSIONS_PATH + "/{version}/pages/{page}/changes";
+    static final String PROOF_PATH = VERSIONS_PATH + "/{version}/proof";
+
+    private final Function<String, RegionResultsClient> regionClients;
+
+    private RegionalResultRoutes(Function<String, RegionResultsClient> regionClients) {
+        this.regionClients = regionClients;
+    }
+
+    /** @param regionClients returns a region's client, or throws if this node does not serve the region */
+    public static List<Route> createRoutes(Function<String, RegionResultsClient> regionClients) {
+        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients);
+        return List.of(
+                Route.define("GET", VERSIONS_PATH, Role.VIEWER, "List a region's result versions of an event")
+                        .respondWithJson(ResultResponses.RegionalVersions.class, routes::listVersions),
+                Route.define("POST", VERSIONS_PATH, Role.DISPATCHER, "Bring one region's result up to date")
+                        .acceptJson(ResultRequest.class)
+                        .respondWithJson(ResultResponses.RegionalVersions.class, routes::requestVersion),
+                relayJson(
+                        Route.define("GET", ROWS_PATH, Role.VIEWER, "Read a page of result rows")
+                                .addQueryParameter("treated_only", "Leave out the control group."),
+                        ResultResponses.Rows.class,
+                        routes::readRows),
+                relayJson(
+                        Route.define("GET", EVIDENCE_PATH, Role.VIEWER, "Read a page of rows with their readings"),
+                        ResultResponses.Evidence.class,
+                        request -> routes.readPage(request, PageView.PAGE_VIEW_EVIDENCE, 0)),
+                relayJson(
+                        Route.define("GET", CHANGES_PATH, Role.VIEWER, "List the devices of a page that changed")
+                                .addQueryParameter(
+                                        "base_version", "The version to compare with; by default the preceding one."),
+                        ResultResponses.Changes.class,
+                        routes::readChanges),
+                relayJson(
+                        Route.define("GET", PROOF_PATH, Role.VIEWER, "Read the proof of one device's row")
+                                .addQueryParameter("device_id", "The device. Required."),
+                        DeviceProof.class,
+                        routes::readProof));
+    }
+
+    private static Route relayJson(Route.Builder route, Class<?> responseType, Function<Request, byte[]> readJson) {
+        return route.respondWith(
+                new Route.Content(Route.JSON, responseType),
+                (request, output) -> output.write(readJson.apply(request)));
+    }
+
+    private ResultResponses.RegionalVersions listVersions(Request request) {
+        return new ResultResponses.RegionalVersions(getClient(request).listVersions(getEventId(request)));
+    }
+
+    private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
+        getClient(request)
+                .requestVersion(
+                        request.readJson(ResultRequest.class).toProto(getEventId(request), request.getPrincipal()));
+        return listVersions(request);
+    }
+
+    private byte[] readRows(Request request) {
+        boolean isTreatedOnly = request.getBooleanQueryParameter("treated_only");
+        return readPage(request, isTreatedOnly ? PageView.PAGE_VIEW_TREATED_ROWS : PageView.PAGE_VIEW_ROWS, 0);
+    }
+
+    private byte[] readChanges(Request request) {
+        int baseVersion = request.findIntegerQueryParameter("base_version", 0, getVersion(request))
+                .map(Long::intValue)
+                .orElseGet(() -> getVersion(request) - 1);
+        return readPage(request, PageView.PAGE_VIEW_CHANGES, baseVersion);
+    }
+
+    private byte[] readPage(Request request, PageView view, int baseVersion) {
+        return getClient(request)
+                .readPageJson(ReadPageRequest.newBuilder()
+                        .setEventId(getEventId(request))
+                        .setVersion(getVersion(request))
+                        .setPageIndex((int) request.getIntegerPathParameter("page", 0, Integer.MAX_VALUE))
+                        .setView(view)
+                        .setBaseVersion(baseVersion)
+                        .build());
+    }
+
+    private byte[] readProof(Request request) {
+        String deviceId = request.findQueryParameter("device_id")
+                .orElseThrow(() -> new InvalidInputException("device_id is required"));
+        return getClient(request)
+                .readProofJson(ProofRequest.newBuilder()
+                        .setEventId(getEventId(request))
+                        .setVersion(getVersion(request))
+                        .setDeviceId(deviceId)
+                        .build());
+    }
+
+    private RegionResultsClient getClient(Request request) {
+        return regionClients.apply(request.getPathParameter("region"));
+    }
+
+    private static String getEventId(Request request) {
+        return request.getPathParameter("event_id");
+    }
+
+    private static int getVersion(Request request) {
+        return (int) request.getIntegerPathParameter("version", 1, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,36 @@
+package io.gridshed.api.results;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.results.proto.VersionRequest;
+import io.gridshed.core.verification.BaselineMethod;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a result version that includes all present data.
+ *
+ * @param method by default that of the preceding version, or the configured one
+ * @param reason recorded in the manifest, after the caller's name
+ */
+public record ResultRequest(
+        @Nullable String method, @Nullable String reason) {
+    public static final ResultRequest DEFAULT = new ResultRequest(null, null);
+    private static final int MAX_REASON_LENGTH = 500;
+
+    public ResultRequest {
+        method = method == null ? null : BaselineMethod.parseName(method).toString();
+        checkArgument(
+                reason == null || reason.length() <= MAX_REASON_LENGTH,
+                "reason exceeds %s characters",
+                MAX_REASON_LENGTH);
+    }
+
+    public VersionRequest toProto(String eventId, Principal principal) {
+        return VersionRequest.newBuilder()
+                .setEventId(eventId)
+                .setMethod(method == null ? "" : method)
+                .setReason("Requested by " + principal.name() + (reason == null ? "" : ": " + reason))
+                .build();
+    }
+}

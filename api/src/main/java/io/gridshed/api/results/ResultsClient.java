@@ -1,0 +1,140 @@
+package io.gridshed.api.results;
+
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowChange;
+import io.gridshed.core.verification.ResultRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The result routes of the operator API. Thread-safe; every call blocks, and a failure is a {@link
+ * io.gridshed.api.http.ProblemException}.
+ */
+public final class ResultsClient {
+    public static final String NEWEST_VERSIONS_PATH = "/v1/results";
+    public static final String EVENT_VERSIONS_PATH = "/v1/events/{event_id}/results";
+    private static final int CONCURRENT_PAGE_COUNT = 4;
+
+    private final OperatorClient client;
+
+    public ResultsClient(OperatorClient client) {
+        this.client = client;
+    }
+
+    /**
+     * Returns a version that includes all present data of the reachable regions. It is a new one only if something has
+     * changed. The problem has status 409 while the event is running.
+     */
+    public ResultVersion requestVersion(String eventId, ResultRequest request) {
+        return client.send(
+                ApiRequest.of("POST", EVENT_VERSIONS_PATH, eventId)
+                        .withJson(request)
+                        .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1)),
+                ResultVersion.class);
+    }
+
+    public ResultVersion requestVersion(String eventId) {
+        return requestVersion(eventId, ResultRequest.DEFAULT);
+    }
+
+    /** Returns the center's versions of an event's result, oldest first. */
+    public List<ResultVersion> listVersions(String eventId) {
+        return client.send(ApiRequest.of("GET", EVENT_VERSIONS_PATH, eventId), ResultResponses.Versions.class)
+                .versions();
+    }
+
+    /** Returns the newest version of every event that has one. */
+    public List<ResultVersion> listNewestVersions() {
+        List<ResultVersion> versions = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page<ResultVersion> page = client.getPage(
+                    ApiRequest.of("GET", NEWEST_VERSIONS_PATH),
+                    ResultVersion.class,
+                    new PageRequest(cursor, PageRequest.DEFAULT_LIMIT));
+            versions.addAll(page.items());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return versions;
+    }
+
+    /** Returns a region's own versions, oldest first. The region's nodes answer this too. */
+    public List<PublishedManifest<RegionalManifest>> listRegionalVersions(String eventId, String region) {
+        return client.send(
+                        ApiRequest.of("GET", RegionalResultRoutes.VERSIONS_PATH, eventId, region),
+                        ResultResponses.RegionalVersions.class)
+                .versions();
+    }
+
+    /** Passes the region and row of every commanded device to {@code action}, on the calling thread. */
+    public void forEachTreatedRow(ResultVersion version, BiConsumer<String, ResultRow> action) {
+        for (PublishedManifest<RegionalManifest> regional : version.regions()) {
+            RegionalManifest manifest = regional.manifest();
+            streamPages(manifest, page -> readTreatedRows(manifest, page))
+                    .forEach(rows -> rows.forEach(row -> action.accept(manifest.region(), row)));
+        }
+    }
+
+    /** Streams every page of rows with the readings that they depend on. */
+    public Stream<ResultResponses.Evidence> streamEvidence(RegionalManifest manifest) {
+        return streamPages(
+                manifest,
+                page -> client.send(
+                        createPageRequest(RegionalResultRoutes.EVIDENCE_PATH, manifest, page),
+                        ResultResponses.Evidence.class));
+    }
+
+    /** Streams the treated devices that differ from the region's {@code baseVersion}; 0 stands for no version. */
+    public Stream<RowChange> streamChanges(RegionalManifest manifest, int baseVersion) {
+        return streamPages(
+                        manifest,
+                        page -> client.send(
+                                createPageRequest(RegionalResultRoutes.CHANGES_PATH, manifest, page)
+                                        .withQuery("base_version", baseVersion),
+                                ResultResponses.Changes.class))
+                .flatMap(page -> page.changes().stream());
+    }
+
+    /** The problem has status 404 if the version has no row for the device. */
+    public DeviceProof readProof(RegionalManifest manifest, String deviceId) {
+        return client.send(
+                ApiRequest.of(
+                                "GET",
+                                RegionalResultRoutes.PROOF_PATH,
+                                manifest.eventId(),
+                                manifest.region(),
+                                manifest.version())
+                        .withQuery("device_id", deviceId),
+                DeviceProof.class);
+    }
+
+    private List<ResultRow> readTreatedRows(RegionalManifest manifest, int page) {
+        return client.send(
+                        createPageRequest(RegionalResultRoutes.ROWS_PATH, manifest, page)
+                                .withQuery("treated_only", true),
+                        ResultResponses.Rows.class)
+                .rows();
+    }
+
+    private static ApiRequest createPageRequest(String path, RegionalManifest manifest, int page) {
+        return ApiRequest.of("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page);
+    }
+
+    private static <T> Stream<T> streamPages(RegionalManifest manifest, IntFunction<T> readPage) {
+        return IntStream.range(0, manifest.pageCount())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_PAGE_COUNT, readPage::apply));
+    }
+}

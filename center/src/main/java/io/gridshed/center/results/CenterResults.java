@@ -1,0 +1,108 @@
+package io.gridshed.center.results;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.results.RegionResultsClient;
+import io.gridshed.api.results.RegionalResultRoutes;
+import io.gridshed.api.results.ResultRequest;
+import io.gridshed.api.results.ResultResponses;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.ResultVersionChains;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The result subsystem of one center node. */
+public final class CenterResults implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CenterResults.class);
+    private static final long COLLECTION_PERIOD_MILLIS = 2000;
+
+    private final EventVersions versions;
+    private final Function<String, RegionResultsClient> regionClients;
+    private final VersionCollector collector;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("result-collector").daemon().factory());
+
+    private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains) {
+        versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
+        regionClients = region -> RegionResultsClient.connect(context, region);
+        collector = new VersionCollector(versions, context.config().getRegionNames(), regionClients);
+    }
+
+    /** @param chains the state that applies the entries of {@code log} */
+    public static CenterResults start(NodeContext context, VersionLog log, ResultVersionChains chains) {
+        CenterResults results = new CenterResults(context, log, chains);
+        var _ = results.timer.scheduleWithFixedDelay(
+                results::collectVersions, COLLECTION_PERIOD_MILLIS, COLLECTION_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        return results;
+    }
+
+    public List<Route> getRoutes() {
+        List<Route> routes = new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients));
+        routes.add(
+                Route.define("GET", ResultsClient.NEWEST_VERSIONS_PATH, Role.VIEWER, "List each event's newest result")
+                        .respondWithPage(ResultVersion.class, this::listNewestVersions));
+        routes.add(
+                Route.define("GET", ResultsClient.EVENT_VERSIONS_PATH, Role.VIEWER, "List an event's result versions")
+                        .respondWithJson(ResultResponses.Versions.class, this::listVersions));
+        routes.add(Route.define(
+                        "POST",
+                        ResultsClient.EVENT_VERSIONS_PATH,
+                        Role.DISPATCHER,
+                        "Bring an event's result up to date")
+                .acceptJson(ResultRequest.class)
+                .respondWithJson(ResultVersion.class, this::requestVersion));
+        return routes;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private Page<ResultVersion> listNewestVersions(Request request) {
+        PageRequest page = request.getPageRequest();
+        versions.log().awaitBarrier();
+        return Page.collect(
+                versions.streamNewestVersions(requireNonNullElse(page.cursor(), "")),
+                page.limit(),
+                version -> version.event().manifest().eventId(),
+                version -> version);
+    }
+
+    private ResultResponses.Versions listVersions(Request request) {
+        String eventId = request.getPathParameter("event_id");
+        versions.log().awaitBarrier();
+        // An unknown event is an error, and a known one without a result is an empty list.
+        versions.getRegions(eventId);
+        return new ResultResponses.Versions(versions.listVersions(eventId));
+    }
+
+    private ResultVersion requestVersion(Request request) throws IOException {
+        return collector.requestVersion(request.readJson(ResultRequest.class)
+                .toProto(request.getPathParameter("event_id"), request.getPrincipal()));
+    }
+
+    private void collectVersions() {
+        try {
+            if (versions.log().isLeader()) {
+                collector.collectVersions();
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot collect the regions' result versions; will retry", e);
+        }
+    }
+}

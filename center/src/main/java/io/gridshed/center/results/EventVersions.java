@@ -1,0 +1,161 @@
+package io.gridshed.center.results;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.results.RegionResultsClient;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.EventManifest.RegionReference;
+import io.gridshed.core.results.Manifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.core.time.TimeSource;
+import java.security.PrivateKey;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and extends the center's chains of result versions. Any node may call any method. */
+record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey signingKey, TimeSource timeSource) {
+    List<String> getRegions(String eventId) {
+        return log.findRegions(eventId)
+                .orElseThrow(() -> ProblemType.NOT_FOUND.createException("event_id=" + eventId + " does not exist"));
+    }
+
+    List<ResultVersion> listVersions(String eventId) {
+        return chains.getVersions(eventId).stream()
+                .map(EventVersions::parseEntry)
+                .toList();
+    }
+
+    Stream<ResultVersion> streamNewestVersions(String afterEventId) {
+        return chains.listNewestVersions(afterEventId).stream().map(EventVersions::parseEntry);
+    }
+
+    /**
+     * Returns a version that lists {@code regionalVersions} or newer ones, and publishes it unless it exists. A region
+     * without a newer version keeps the one that it had.
+     *
+     * @param regionalVersions not empty
+     */
+    ResultVersion publishVersion(String eventId, List<PublishedManifest<RegionalManifest>> regionalVersions) {
+        while (true) {
+            EventVersionEntry previousEntry = Iterables.getLast(chains.getVersions(eventId), null);
+            ResultVersion previous = previousEntry == null ? null : parseEntry(previousEntry);
+            Map<String, PublishedManifest<RegionalManifest>> newest = new TreeMap<>();
+            if (previous != null) {
+                previous.regions()
+                        .forEach(regional -> newest.put(regional.manifest().region(), regional));
+            }
+            List<PublishedManifest<RegionalManifest>> additions = regionalVersions.stream()
+                    .filter(regional -> {
+                        var listed = newest.get(regional.manifest().region());
+                        return listed == null
+                                || listed.manifest().version()
+                                        < regional.manifest().version();
+                    })
+                    .toList();
+            if (previous != null && additions.isEmpty()) {
+                return previous;
+            }
+            additions.forEach(regional -> newest.put(regional.manifest().region(), regional));
+            ResultVersion version = createVersion(eventId, previous, newest, describeAdditions(additions));
+            // A rejection means that another request extended the chain first, and this node has applied that.
+            if (appendVersion(version)) {
+                return version;
+            }
+        }
+    }
+
+    private ResultVersion createVersion(
+            String eventId,
+            @Nullable ResultVersion previous,
+            Map<String, PublishedManifest<RegionalManifest>> regions,
+            String reason) {
+        List<RegionalManifest> manifests =
+                regions.values().stream().map(PublishedManifest::manifest).toList();
+        List<String> missingRegions = getRegions(eventId).stream()
+                .filter(region -> !regions.containsKey(region))
+                .sorted()
+                .toList();
+        ResultStage stage;
+        if (!missingRegions.isEmpty()
+                || manifests.stream().anyMatch(manifest -> manifest.stage() == ResultStage.PROVISIONAL)) {
+            stage = ResultStage.PROVISIONAL;
+        } else {
+            boolean isFirstFinal =
+                    previous == null || previous.event().manifest().stage() == ResultStage.PROVISIONAL;
+            stage = isFirstFinal ? ResultStage.FINAL : ResultStage.RESTATEMENT;
+        }
+        EventManifest manifest = new EventManifest(
+                Manifest.FORMAT_VERSION,
+                eventId,
+                previous == null ? 1 : previous.event().manifest().version() + 1,
+                previous == null ? "" : previous.event().hash(),
+                stage,
+                reason,
+                Instant.ofEpochMilli(timeSource.getEpochMillis()),
+                regions.values().stream()
+                        .map(regional -> new RegionReference(
+                                regional.manifest().region(),
+                                regional.manifest().version(),
+                                regional.hash()))
+                        .toList(),
+                missingRegions,
+                ResultTotals.sumTotals(
+                        manifests.stream().map(RegionalManifest::totals).toList()));
+        return new ResultVersion(ResultEncoding.signManifest(manifest, signingKey), List.copyOf(regions.values()));
+    }
+
+    /** Returns text such as "The event has ended (east, north)". */
+    private static String describeAdditions(Collection<PublishedManifest<RegionalManifest>> additions) {
+        Map<String, String> regionsByReason = additions.stream()
+                .map(PublishedManifest::manifest)
+                .collect(Collectors.groupingBy(
+                        RegionalManifest::reason,
+                        TreeMap::new,
+                        Collectors.mapping(RegionalManifest::region, Collectors.joining(", "))));
+        return regionsByReason.entrySet().stream()
+                .map(entry -> entry.getKey() + " (" + entry.getValue() + ")")
+                .collect(Collectors.joining("; "));
+    }
+
+    private boolean appendVersion(ResultVersion version) {
+        EventManifest manifest = version.event().manifest();
+        EventVersionEntry.Builder entry = EventVersionEntry.newBuilder()
+                .setEventId(manifest.eventId())
+                .setPreviousHash(manifest.previousHash())
+                .setManifest(version.event().signed().toProto());
+        version.regions()
+                .forEach(
+                        regional -> entry.addRegionalManifests(regional.signed().toProto()));
+        try {
+            return ResultEntryOutcome.parseFrom(log.appendEntry(entry.build().toByteArray()))
+                    .getRejection()
+                    .isEmpty();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The outcome for event_id=" + manifest.eventId() + " is malformed", e);
+        }
+    }
+
+    private static ResultVersion parseEntry(EventVersionEntry entry) {
+        return new ResultVersion(
+                ResultEncoding.parseManifest(SignedManifest.fromProto(entry.getManifest()), EventManifest.class),
+                entry.getRegionalManifestsList().stream()
+                        .map(RegionResultsClient::parseManifest)
+                        .toList());
+    }
+}

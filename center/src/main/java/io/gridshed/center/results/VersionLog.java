@@ -1,0 +1,18 @@
+package io.gridshed.center.results;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What the result subsystem needs of the center's replicated log. Calls block, and fail without a quorum. */
+public interface VersionLog {
+    /** Commits an entry for {@link io.gridshed.core.results.ResultVersionChains}, and returns its outcome. */
+    byte[] appendEntry(byte[] entry);
+
+    /** Returns once this node has applied everything that was committed before the call. */
+    void awaitBarrier();
+
+    boolean isLeader();
+
+    /** Returns the regions of an accepted event. */
+    Optional<List<String>> findRegions(String eventId);
+}

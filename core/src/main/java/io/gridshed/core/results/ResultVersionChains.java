@@ -1,0 +1,82 @@
+package io.gridshed.core.results;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.EventVersionSnapshot;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The part of the center's state machine that holds every event's chain of result versions. Thread-safe. */
+public final class ResultVersionChains {
+    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+
+    private final NavigableMap<String, ImmutableList<EventVersionEntry>> versionsByEventId = new TreeMap<>();
+
+    /** Applies an {@link EventVersionEntry}, and returns a {@link ResultEntryOutcome}. */
+    public synchronized byte[] applyEntry(byte[] entry) {
+        EventVersionEntry version;
+        try {
+            version = EventVersionEntry.parseFrom(entry);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A result entry of byteCount=" + entry.length + " is malformed", e);
+        }
+        List<EventVersionEntry> versions = getVersions(version.getEventId());
+        String newestHash = versions.isEmpty()
+                ? ""
+                : SignedManifest.fromProto(versions.getLast().getManifest()).computeHash();
+        ResultEntryOutcome.Builder outcome = ResultEntryOutcome.newBuilder();
+        if (version.getPreviousHash().equals(newestHash)) {
+            addVersion(version);
+        } else {
+            outcome.setRejection("previous_hash=" + version.getPreviousHash() + " is not the newest, " + newestHash);
+        }
+        return outcome.build().toByteArray();
+    }
+
+    /** Returns the versions of an event, oldest first. */
+    public synchronized List<EventVersionEntry> getVersions(String eventId) {
+        return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
+    }
+
+    /** Returns the newest version of each event whose identifier sorts after {@code afterEventId}, in that order. */
+    public synchronized List<EventVersionEntry> listNewestVersions(String afterEventId) {
+        return versionsByEventId.tailMap(afterEventId, false).values().stream()
+                .map(List::getLast)
+                .toList();
+    }
+
+    public synchronized byte[] captureSnapshot() {
+        var snapshot = EventVersionSnapshot.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION);
+        versionsByEventId.values().forEach(snapshot::addAllVersions);
+        return snapshot.build().toByteArray();
+    }
+
+    public synchronized void restoreSnapshot(byte[] bytes) {
+        EventVersionSnapshot snapshot;
+        try {
+            snapshot = EventVersionSnapshot.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The result snapshot of byteCount=" + bytes.length + " is malformed", e);
+        }
+        checkState(
+                snapshot.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
+                "The result snapshot has the unsupported format_version=%s",
+                snapshot.getFormatVersion());
+        versionsByEventId.clear();
+        snapshot.getVersionsList().forEach(this::addVersion);
+    }
+
+    private void addVersion(EventVersionEntry version) {
+        versionsByEventId.put(
+                version.getEventId(),
+                ImmutableList.<EventVersionEntry>builder()
+                        .addAll(getVersions(version.getEventId()))
+                        .add(version)
+                        .build());
+    }
+}

@@ -1,0 +1,127 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.gridshed.core.results.RegionalManifest.StratumSummary;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.core.verification.ResultRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a treated device's figures or flags differ between two versions. The treated devices of an event that has ended
+ * are fixed, so a row is never removed.
+ *
+ * @param before null if the earlier version lacks the device's region
+ */
+public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause> causes) {
+    public enum Cause {
+        /** The earlier version has no row for the device. */
+        ROW_ADDED,
+        /** More of the device's own readings have arrived. */
+        READINGS_ADDED,
+        READINGS_CORRECTED,
+        /** A different value has arrived for one of the device's readings. */
+        READINGS_CONFLICTED,
+        /** The readings of the device's control group differ. */
+        CONTROL_GROUP_CHANGED,
+        /** The intervals that belong to other events differ. */
+        SHARED_INTERVALS_CHANGED,
+        /** The method, holidays, event days or another parameter of the version differs. */
+        PARAMETERS_CHANGED;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The rows of one page in one version. */
+    public record VersionPage(RegionalManifest manifest, List<ResultRow> rows) {}
+
+    public long computeShedDifferenceWh() {
+        return after.shedWh() - (before == null ? 0 : before.shedWh());
+    }
+
+    /** Compares the same page of two versions; {@code earlier} is null if the region had no version. */
+    public static List<RowChange> listChanges(@Nullable VersionPage earlier, VersionPage later) {
+        Map<Integer, ResultRow> earlierRows = Maps.uniqueIndex(
+                earlier == null ? List.of() : earlier.rows,
+                row -> row.participant().deviceIndex());
+        List<RowChange> changes = new ArrayList<>();
+        for (ResultRow after : later.rows) {
+            if (!after.participant().treated()) {
+                continue;
+            }
+            ResultRow before = earlierRows.get(after.participant().deviceIndex());
+            if (earlier == null || before == null) {
+                changes.add(new RowChange(null, after, List.of(Cause.ROW_ADDED)));
+            } else if (!haveEqualFigures(before, after)) {
+                changes.add(new RowChange(before, after, findCauses(earlier.manifest, before, later.manifest, after)));
+            }
+        }
+        return changes;
+    }
+
+    private static boolean haveEqualFigures(ResultRow before, ResultRow after) {
+        return before.shedWh() == after.shedWh()
+                && before.meteredWh() == after.meteredWh()
+                && before.reboundWh() == after.reboundWh()
+                && before.missingIntervalCount() == after.missingIntervalCount()
+                && before.method() == after.method()
+                && before.flags().equals(after.flags());
+    }
+
+    private static List<Cause> findCauses(
+            RegionalManifest earlier, ResultRow before, RegionalManifest later, ResultRow after) {
+        if (!earlier.parameters().equals(later.parameters())) {
+            // Other parameters read other intervals, so the rows' inputs are not comparable.
+            return List.of(Cause.PARAMETERS_CHANGED);
+        }
+        List<Cause> causes = new ArrayList<>();
+        Set<ResultFlag> newFlags = Sets.difference(after.flags(), before.flags());
+        boolean hasOtherInputs = !before.inputHash().equals(after.inputHash());
+        boolean hasSameCount = before.readingCount() == after.readingCount();
+        if (!hasSameCount && (after.readingCount() > before.readingCount() || before.method() == after.method())) {
+            // A completed recent day makes an older day unnecessary, so late readings can also lower the count.
+            causes.add(Cause.READINGS_ADDED);
+        }
+        if (newFlags.contains(ResultFlag.CONFLICTING_READINGS)) {
+            causes.add(Cause.READINGS_CONFLICTED);
+        }
+        if (newFlags.contains(ResultFlag.CORRECTED_READINGS)
+                || (hasOtherInputs && causes.isEmpty() && after.flags().contains(ResultFlag.CORRECTED_READINGS))) {
+            causes.add(Cause.READINGS_CORRECTED);
+        }
+        if (hasOtherInputs && causes.isEmpty() && before.method() == after.method()) {
+            causes.add(
+                    before.selectedDays().equals(after.selectedDays()) && hasSameCount
+                            ? Cause.READINGS_CONFLICTED
+                            : Cause.READINGS_ADDED);
+        }
+        boolean usesControls =
+                before.method() == BaselineMethod.CONTROL_GROUP || after.method() == BaselineMethod.CONTROL_GROUP;
+        if (usesControls && !findControlSumsHash(earlier, after).equals(findControlSumsHash(later, after))) {
+            causes.add(Cause.CONTROL_GROUP_CHANGED);
+        }
+        if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())) {
+            causes.add(Cause.SHARED_INTERVALS_CHANGED);
+        }
+        return causes;
+    }
+
+    private static Optional<String> findControlSumsHash(RegionalManifest manifest, ResultRow row) {
+        boolean hasProfile = !row.selectedDays().isEmpty();
+        return manifest.strata().stream()
+                .filter(stratum ->
+                        stratum.stratum() == row.participant().stratum() && stratum.hasProfile() == hasProfile)
+                .map(StratumSummary::controlSumsHash)
+                .findFirst();
+    }
+}

@@ -1,0 +1,182 @@
+package io.gridshed.core.results;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.core.verification.ResultRow;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+
+/**
+ * The canonical form of a row: the text of its {@link #COLUMNS}, each as a big-endian 32-bit length and UTF-8. These
+ * bytes are both the stored form and the Merkle leaf, so anyone can hash an exported CSV row.
+ */
+public final class RowCodec {
+    public static final List<String> COLUMNS = List.of(
+            "device_id",
+            "device_index",
+            "home_id",
+            "feeder",
+            "device_type",
+            "stratum",
+            "arm",
+            "commands",
+            "excluded_intervals",
+            "method",
+            "shed_wh",
+            "metered_wh",
+            "rebound_wh",
+            "gross_discharge_wh",
+            "missing_interval_count",
+            "selected_days",
+            "adjustment",
+            "flags",
+            "reading_count",
+            "input_hash");
+
+    /** The columns that can hold a negative number. */
+    public static final Set<String> SIGNED_COLUMNS = Set.of("shed_wh", "metered_wh", "rebound_wh");
+
+    private static final String TREATED_ARM = "treated";
+    private static final String CONTROL_ARM = "control";
+    private static final Splitter LIST_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+
+    private RowCodec() {}
+
+    public static List<String> formatFields(ResultRow row) {
+        Participant participant = row.participant();
+        return List.of(
+                participant.deviceId(),
+                Integer.toString(participant.deviceIndex()),
+                participant.homeId(),
+                participant.feeder(),
+                participant.deviceType(),
+                Integer.toString(participant.stratum()),
+                participant.treated() ? TREATED_ARM : CONTROL_ARM,
+                participant.commands(),
+                formatList(participant.excludedIntervals(), range -> range.start() + ".." + range.end()),
+                row.method().toString(),
+                Long.toString(row.shedWh()),
+                Long.toString(row.meteredWh()),
+                Long.toString(row.reboundWh()),
+                Long.toString(row.grossDischargeWh()),
+                Integer.toString(row.missingIntervalCount()),
+                formatList(row.selectedDays(), String::valueOf),
+                row.adjustment(),
+                formatList(row.flags(), ResultFlag::toString),
+                Integer.toString(row.readingCount()),
+                row.inputHash());
+    }
+
+    /** @throws IllegalArgumentException if a field is malformed */
+    public static ResultRow parseFields(List<String> fields) {
+        Iterator<String> field = fields.iterator();
+        return new ResultRow(
+                new Participant(
+                        field.next(),
+                        Integer.parseInt(field.next()),
+                        field.next(),
+                        field.next(),
+                        field.next(),
+                        Integer.parseInt(field.next()),
+                        field.next().equals(TREATED_ARM),
+                        field.next(),
+                        parseList(field.next(), RowCodec::parseRange)),
+                BaselineMethod.parseName(field.next()),
+                Long.parseLong(field.next()),
+                Long.parseLong(field.next()),
+                Long.parseLong(field.next()),
+                Long.parseLong(field.next()),
+                Integer.parseInt(field.next()),
+                parseList(field.next(), Integer::valueOf),
+                field.next(),
+                parseFlags(field.next()),
+                Integer.parseInt(field.next()),
+                field.next());
+    }
+
+    public static byte[] encodeFields(List<String> fields) {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput(384);
+        for (String field : fields) {
+            byte[] bytes = field.getBytes(UTF_8);
+            output.writeInt(bytes.length);
+            output.write(bytes);
+        }
+        return output.toByteArray();
+    }
+
+    /** Decodes the concatenated encodings of the rows of a page. */
+    public static List<ResultRow> decodeRows(byte[] page) {
+        List<ResultRow> rows = new ArrayList<>();
+        List<String> fields = new ArrayList<>(COLUMNS.size());
+        ByteBuffer buffer = ByteBuffer.wrap(page);
+        while (buffer.hasRemaining()) {
+            int length = buffer.getInt();
+            fields.add(new String(page, buffer.position(), length, UTF_8));
+            buffer.position(buffer.position() + length);
+            if (fields.size() == COLUMNS.size()) {
+                rows.add(parseFields(fields));
+                fields.clear();
+            }
+        }
+        return rows;
+    }
+
+    /** Returns the row's Merkle leaf. */
+    public static HashCode hashRow(ResultRow row) {
+        return MerkleTree.hashLeaf(encodeFields(formatFields(row)));
+    }
+
+    /** Describes the first column in which two rows differ, or returns the empty string. */
+    public static String describeDifference(ResultRow stated, ResultRow recomputed) {
+        List<String> statedFields = formatFields(stated);
+        List<String> recomputedFields = formatFields(recomputed);
+        for (int index = 0; index < COLUMNS.size(); index++) {
+            if (!statedFields.get(index).equals(recomputedFields.get(index))) {
+                return "%s='%s', but the readings give '%s'"
+                        .formatted(COLUMNS.get(index), statedFields.get(index), recomputedFields.get(index));
+            }
+        }
+        return "";
+    }
+
+    private static <T> String formatList(Collection<T> elements, Function<T, String> formatter) {
+        StringJoiner joiner = new StringJoiner(" ");
+        elements.forEach(element -> joiner.add(formatter.apply(element)));
+        return joiner.toString();
+    }
+
+    private static <T> List<T> parseList(String text, Function<String, T> parser) {
+        return text.isEmpty()
+                ? List.of()
+                : LIST_SPLITTER.splitToStream(text).map(parser).toList();
+    }
+
+    private static IntervalRange parseRange(String text) {
+        List<String> limits = Splitter.on("..").splitToList(text);
+        checkArgument(limits.size() == 2, "excluded_intervals='%s' is not START..END", text);
+        return new IntervalRange(Integer.parseInt(limits.getFirst()), Integer.parseInt(limits.getLast()));
+    }
+
+    private static Set<ResultFlag> parseFlags(String text) {
+        Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
+        flags.addAll(parseList(text, name -> ResultFlag.valueOf(name.toUpperCase(Locale.ROOT))));
+        return flags;
+    }
+}

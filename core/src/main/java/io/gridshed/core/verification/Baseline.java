@@ -1,0 +1,79 @@
+package io.gridshed.core.verification;
+
+import static io.gridshed.core.verification.PageReadings.MISSING;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+
+/**
+ * A device's baseline as exact fractions: at position {@code t} it is {@code (profile[t] * multipliers[t] + addend) /
+ * divisors[t]} watt-hours. It is undefined where the profile is missing or the divisor is not positive.
+ */
+record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors, boolean isFloored) {
+    /** Exceeds the relative rounding error of a sum of doubles over the longest window by several digits. */
+    private static final double TIE_TOLERANCE = 1e-9;
+
+    /**
+     * Baseline minus readings, over the positions that have both.
+     *
+     * @param roundedWh the exact value rounded half to even
+     */
+    record Difference(long roundedWh, double unroundedWh, int intervalCount) {
+        static final Difference EMPTY = new Difference(0, 0, 0);
+    }
+
+    boolean isDefined(int position) {
+        return profile[position] != MISSING && divisors[position] > 0;
+    }
+
+    double computeEnergy(int position) {
+        double energy = ((double) profile[position] * multipliers[position] + addend) / divisors[position];
+        return isFloored && energy < 0 ? 0 : energy;
+    }
+
+    Difference subtractReadings(long[] readings, int start, int end) {
+        double baselineWh = 0;
+        double magnitude = 1;
+        long meteredWh = 0;
+        int intervalCount = 0;
+        for (int position = start; position < end; position++) {
+            if (readings[position] != MISSING && isDefined(position)) {
+                double energy = computeEnergy(position);
+                baselineWh += energy;
+                magnitude += Math.abs(energy);
+                meteredWh += readings[position];
+                intervalCount++;
+            }
+        }
+        boolean isNearTie = Math.abs(baselineWh - Math.floor(baselineWh) - 0.5) <= TIE_TOLERANCE * magnitude;
+        long roundedWh = isNearTie ? roundExactly(readings, start, end, meteredWh) : Math.round(baselineWh) - meteredWh;
+        return new Difference(roundedWh, baselineWh - meteredWh, intervalCount);
+    }
+
+    private long roundExactly(long[] readings, int start, int end, long meteredWh) {
+        BigInteger numerator = BigInteger.valueOf(-meteredWh);
+        BigInteger denominator = BigInteger.ONE;
+        for (int position = start; position < end; position++) {
+            if (readings[position] == MISSING || !isDefined(position)) {
+                continue;
+            }
+            BigInteger term = BigInteger.valueOf(profile[position])
+                    .multiply(BigInteger.valueOf(multipliers[position]))
+                    .add(BigInteger.valueOf(addend));
+            if (isFloored && term.signum() < 0) {
+                continue;
+            }
+            BigInteger divisor = BigInteger.valueOf(divisors[position]);
+            if (!divisor.equals(denominator)) {
+                term = term.multiply(denominator);
+                numerator = numerator.multiply(divisor);
+                denominator = denominator.multiply(divisor);
+            }
+            numerator = numerator.add(term);
+        }
+        return new BigDecimal(numerator)
+                .divide(new BigDecimal(denominator), 0, RoundingMode.HALF_EVEN)
+                .longValue();
+    }
+}

@@ -1,0 +1,117 @@
+package io.gridshed.core.verification;
+
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over the readings of one page of devices. It loads a day when the first device needs it, and records the
+ * days that the current device has read: their readings are that device's inputs.
+ */
+final class PageReadings {
+    /** Stands for a reading that is absent or impossible. */
+    static final long MISSING = Long.MIN_VALUE;
+
+    private static final Comparator<ReferenceDay> BY_START =
+            Comparator.comparingInt(day -> day.loadedIntervals().start());
+
+    private final ReadingLoader loader;
+    private final int firstDeviceIndex;
+    private final int endDeviceIndex;
+    private final @Nullable ReadingBlock[] blocks;
+    private final boolean[] isLoaded;
+    private final int[] lastReaders;
+    private final List<ReferenceDay> consultedDays = new ArrayList<>();
+    private int deviceIndex;
+
+    PageReadings(ReadingLoader loader, int firstDeviceIndex, int endDeviceIndex, int slotCount) {
+        this.loader = loader;
+        this.firstDeviceIndex = firstDeviceIndex;
+        this.endDeviceIndex = endDeviceIndex;
+        blocks = new ReadingBlock[slotCount];
+        isLoaded = new boolean[slotCount];
+        lastReaders = new int[slotCount];
+        Arrays.fill(lastReaders, -1);
+    }
+
+    /** Moves to another device. A cursor visits each device at most once. */
+    void selectDevice(int index) {
+        deviceIndex = index;
+        consultedDays.clear();
+    }
+
+    /** Stores the energy or {@link #MISSING} for each position of {@code day}; returns false if all are missing. */
+    boolean readPositions(ReferenceDay day, long[] values) {
+        ReadingBlock block = consultDay(day);
+        if (block == null) {
+            return false;
+        }
+        int[] columns = day.columns();
+        for (int position = 0; position < columns.length; position++) {
+            values[position] = columns[position] < 0 ? MISSING : getEnergy(block, columns[position]);
+        }
+        return true;
+    }
+
+    /** Returns the energy from midnight to midnight, or {@link #MISSING} if any reading is. */
+    long sumWholeDay(ReferenceDay day) {
+        ReadingBlock block = consultDay(day);
+        if (block == null) {
+            return MISSING;
+        }
+        long sum = 0;
+        for (int column = day.wholeDay().start(); column < day.wholeDay().end(); column++) {
+            long energy = getEnergy(block, column);
+            if (energy == MISSING) {
+                return MISSING;
+            }
+            sum += energy;
+        }
+        return sum;
+    }
+
+    /** Passes each reading of the days that the current device has read to {@code consumer}, once, in time order. */
+    void forEachInput(ReadingConsumer consumer) {
+        consultedDays.sort(BY_START);
+        int nextOffset = Integer.MIN_VALUE;
+        for (ReferenceDay day : consultedDays) {
+            ReadingBlock block = blocks[day.slot()];
+            if (block == null) {
+                continue;
+            }
+            int start = day.loadedIntervals().start();
+            int end = day.loadedIntervals().end();
+            for (int offset = Math.max(start, nextOffset); offset < end; offset++) {
+                int flags = block.getFlags(deviceIndex, offset - start);
+                if (flags != 0) {
+                    consumer.acceptReading(offset, block.getEnergyWattHours(deviceIndex, offset - start), flags);
+                }
+            }
+            nextOffset = Math.max(nextOffset, end);
+        }
+    }
+
+    private @Nullable ReadingBlock consultDay(ReferenceDay day) {
+        int slot = day.slot();
+        if (!isLoaded[slot]) {
+            blocks[slot] = loader.loadReadings(firstDeviceIndex, endDeviceIndex, day.loadedIntervals());
+            isLoaded[slot] = true;
+        }
+        ReadingBlock block = blocks[slot];
+        if (block != null && lastReaders[slot] != deviceIndex) {
+            lastReaders[slot] = deviceIndex;
+            consultedDays.add(day);
+        }
+        return block;
+    }
+
+    private long getEnergy(ReadingBlock block, int column) {
+        int flags = block.getFlags(deviceIndex, column);
+        boolean isUsable = (flags & (ReadingFlags.PRESENT | ReadingFlags.IMPOSSIBLE)) == ReadingFlags.PRESENT;
+        return isUsable ? block.getEnergyWattHours(deviceIndex, column) : MISSING;
+    }
+}

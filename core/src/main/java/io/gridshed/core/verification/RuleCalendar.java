@@ -1,0 +1,148 @@
+package io.gridshed.core.verification;
+
+import io.gridshed.core.verification.DayMatchingRule.Period;
+import io.gridshed.core.verification.DayMatchingRule.Screening;
+import io.gridshed.core.verification.DayMatchingRule.Selection;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The part of a day-matching rule that is the same for every device: which days may serve as baseline days, and which
+ * of their intervals correspond to the event's. Each list of days starts with the most recent.
+ */
+final class RuleCalendar {
+    private enum DayType {
+        WEEKDAY,
+        SATURDAY,
+        WEEKEND_OR_HOLIDAY
+    }
+
+    final DayMatchingRule rule;
+    final Selection selection;
+    final int windowCount;
+    /** Positions from here on are adjustment intervals. */
+    final int measuredCount;
+
+    final int positionCount;
+    final ReferenceDay eventDay;
+    final List<ReferenceDay> candidateDays = new ArrayList<>();
+    /** Days of other events, which fill a selection that is below its minimum. */
+    final List<ReferenceDay> substituteDays = new ArrayList<>();
+    /** Days whose highest interval sets NYISO's threshold for low days. */
+    final List<ReferenceDay> peakDays = new ArrayList<>();
+
+    private final VerificationParameters parameters;
+    private final LocalDate eventDate;
+    private final int[] eventDayOffsets;
+
+    /** Appends every day that the rule can read to {@code allDays}, at the day's slot. */
+    RuleCalendar(DayMatchingRule rule, VerificationParameters parameters, List<ReferenceDay> allDays) {
+        this.rule = rule;
+        this.parameters = parameters;
+        eventDate = LocalDate.ofInstant(parameters.windowStart(), parameters.timeZone());
+        windowCount = parameters.countWindowIntervals();
+        measuredCount = parameters.countMeasuredIntervals();
+        eventDayOffsets = IntStream.concat(
+                        IntStream.range(0, measuredCount),
+                        rule.adjustmentPeriods().stream().flatMapToInt(this::listOffsets))
+                .toArray();
+        positionCount = eventDayOffsets.length;
+        eventDay = addDay(0, eventDayOffsets, allDays);
+
+        DayType eventDayType = getDayType(eventDate);
+        selection = eventDayType == DayType.WEEKDAY ? rule.weekdaySelection() : rule.weekendSelection();
+        boolean isNyisoWeekday = rule.screening() == Screening.NYISO && eventDayType == DayType.WEEKDAY;
+        boolean acceptsSubstitutes = rule.screening() == Screening.CAISO || rule.screening() == Screening.PJM;
+        for (int daysAgo = 1; daysAgo <= Math.min(rule.lookBackDays(), parameters.lookBackDays()); daysAgo++) {
+            LocalDate date = eventDate.minusDays(daysAgo);
+            boolean isComparable = getDayType(date) == eventDayType && has24Hours(date);
+            boolean isEventDay = parameters.eventDays().contains(date);
+            if (isNyisoWeekday) {
+                ReferenceDay day = addDay(daysAgo, shiftOffsets(daysAgo), allDays);
+                peakDays.add(day);
+                boolean precedesEvent = daysAgo == 1 || parameters.eventDays().contains(date.plusDays(1));
+                if (isComparable && !isEventDay && !precedesEvent) {
+                    candidateDays.add(day);
+                }
+            } else if (isComparable && (!isEventDay || acceptsSubstitutes)) {
+                (isEventDay ? substituteDays : candidateDays).add(addDay(daysAgo, shiftOffsets(daysAgo), allDays));
+            }
+        }
+    }
+
+    private IntStream listOffsets(Period period) {
+        Instant origin = period.startHour() < 0 ? parameters.windowStart() : parameters.windowEnd();
+        return IntStream.range(
+                parameters.computeIntervalOffset(origin.plus(Duration.ofHours(period.startHour()))),
+                parameters.computeIntervalOffset(origin.plus(Duration.ofHours(period.endHour()))));
+    }
+
+    /** Returns the offsets with the same local clock time {@code daysAgo} days earlier; MIN_VALUE if there is none. */
+    private int[] shiftOffsets(int daysAgo) {
+        ZoneId zone = parameters.timeZone();
+        return Arrays.stream(eventDayOffsets)
+                .map(offset -> {
+                    LocalDateTime localTime = LocalDateTime.ofInstant(parameters.computeIntervalStart(offset), zone)
+                            .minusDays(daysAgo);
+                    Instant instant = localTime.atZone(zone).toInstant();
+                    int shiftedOffset = parameters.computeIntervalOffset(instant);
+                    boolean exists = !zone.getRules().getValidOffsets(localTime).isEmpty()
+                            && parameters.computeIntervalStart(shiftedOffset).equals(instant);
+                    return exists ? shiftedOffset : Integer.MIN_VALUE;
+                })
+                .toArray();
+    }
+
+    private ReferenceDay addDay(int daysAgo, int[] offsets, List<ReferenceDay> allDays) {
+        IntSummaryStatistics extent = Arrays.stream(offsets)
+                .filter(offset -> offset != Integer.MIN_VALUE)
+                .summaryStatistics();
+        LocalDate date = eventDate.minusDays(daysAgo);
+        int dayStart = parameters.computeIntervalOffset(getMidnight(date));
+        int dayEnd = parameters.computeIntervalOffset(getMidnight(date.plusDays(1)));
+        if (extent.getCount() == 0 || (daysAgo > 0 && rule.screening() == Screening.ERCOT)) {
+            extent.accept(dayStart);
+            extent.accept(dayEnd - 1);
+        }
+        int start = extent.getMin();
+        ReferenceDay day = new ReferenceDay(
+                allDays.size(),
+                daysAgo,
+                new IntervalRange(start, extent.getMax() + 1),
+                Arrays.stream(offsets)
+                        .map(offset -> offset == Integer.MIN_VALUE ? -1 : offset - start)
+                        .toArray(),
+                new IntervalRange(dayStart - start, dayEnd - start));
+        allDays.add(day);
+        return day;
+    }
+
+    private DayType getDayType(LocalDate date) {
+        if (date.getDayOfWeek() == DayOfWeek.SUNDAY || parameters.holidays().contains(date)) {
+            return DayType.WEEKEND_OR_HOLIDAY;
+        }
+        if (date.getDayOfWeek() != DayOfWeek.SATURDAY) {
+            return DayType.WEEKDAY;
+        }
+        boolean separatesSaturday = rule.screening() == Screening.PJM || rule.screening() == Screening.NYISO;
+        return separatesSaturday ? DayType.SATURDAY : DayType.WEEKEND_OR_HOLIDAY;
+    }
+
+    private boolean has24Hours(LocalDate date) {
+        return Duration.between(getMidnight(date), getMidnight(date.plusDays(1)))
+                .equals(Duration.ofDays(1));
+    }
+
+    private Instant getMidnight(LocalDate date) {
+        return date.atStartOfDay(parameters.timeZone()).toInstant();
+    }
+}

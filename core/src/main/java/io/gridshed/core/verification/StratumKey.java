@@ -1,0 +1,11 @@
+package io.gridshed.core.verification;
+
+/** A stratum of the event, split by whether its devices have enough history for a profile. */
+public record StratumKey(int stratum, boolean hasProfile) implements Comparable<StratumKey> {
+    @Override
+    public int compareTo(StratumKey other) {
+        return stratum != other.stratum
+                ? Integer.compare(stratum, other.stratum)
+                : Boolean.compare(hasProfile, other.hasProfile);
+    }
+}

@@ -1,0 +1,82 @@
+package io.gridshed.core.verification;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes an event's result rows, one page of devices at a time.
+ *
+ * <p>The computation has two passes. First call {@link #sumControls} on every page and combine the results with
+ * {@link ControlSums#mergeSums}. Then call {@link #computeRows} on every page. A page is a list of participants in
+ * ascending order of device index, within a range of a few thousand indexes. Immutable and thread-safe.
+ */
+public final class Verifier {
+    /** The number of device indexes in a page of a published result. */
+    public static final int PAGE_SIZE = 2048;
+
+    /** The rows of a page, and its contribution to each stratum's standard error. */
+    public record VerifiedPage(List<ResultRow> rows, Map<StratumKey, StratumStatistics> statistics) {}
+
+    /**
+     * A row with the values that led to it.
+     *
+     * @param baselineWh the baseline of each interval of the window and the rebound period; null where undefined
+     */
+    public record Explanation(ResultRow row, DeviceReadings readings, List<@Nullable Double> baselineWh) {}
+
+    final VerificationParameters parameters;
+    final RuleCalendar methodCalendar;
+    final RuleCalendar averageCalendar;
+    /** The fallback of {@code control_group}; for other methods, the method's own calendar. */
+    final RuleCalendar fallbackCalendar;
+
+    private final List<ReferenceDay> days = new ArrayList<>();
+
+    public Verifier(VerificationParameters parameters) {
+        this.parameters = parameters;
+        DayMatchingRule rule = DayMatchingRule.getRule(parameters.method());
+        DayMatchingRule averageRule = DayMatchingRule.getRule(BaselineMethod.AVERAGE_10);
+        methodCalendar = new RuleCalendar(rule, parameters, days);
+        averageCalendar = rule.equals(averageRule) ? methodCalendar : new RuleCalendar(averageRule, parameters, days);
+        fallbackCalendar = parameters.method() == BaselineMethod.CONTROL_GROUP
+                ? new RuleCalendar(DayMatchingRule.getRule(BaselineMethod.PJM_4_OF_5), parameters, days)
+                : methodCalendar;
+    }
+
+    public VerificationParameters getParameters() {
+        return parameters;
+    }
+
+    /** Returns every range of intervals that a row can depend on. The ranges may overlap. */
+    public List<IntervalRange> listInputRanges() {
+        return days.stream().map(ReferenceDay::loadedIntervals).toList();
+    }
+
+    public List<ControlSums> sumControls(List<Participant> page, ReadingLoader loader) {
+        List<Participant> controls =
+                page.stream().filter(participant -> !participant.treated()).toList();
+        return createPageVerifier(controls, loader, List.of()).sumControls(controls);
+    }
+
+    public VerifiedPage computeRows(List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
+        PageVerifier verifier = createPageVerifier(page, loader, controlSums);
+        return new VerifiedPage(page.stream().map(verifier::computeRow).toList(), verifier.getStatistics());
+    }
+
+    /** Computes the same rows as {@link #computeRows}, each with its readings and baseline. */
+    public List<Explanation> explainRows(List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
+        return page.stream()
+                .map(createPageVerifier(page, loader, controlSums)::explainRow)
+                .toList();
+    }
+
+    private PageVerifier createPageVerifier(
+            List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
+        int firstDeviceIndex = page.isEmpty() ? 0 : page.getFirst().deviceIndex();
+        int endDeviceIndex = page.isEmpty() ? 0 : page.getLast().deviceIndex() + 1;
+        return new PageVerifier(
+                this, new PageReadings(loader, firstDeviceIndex, endDeviceIndex, days.size()), controlSums);
+    }
+}

@@ -1,0 +1,64 @@
+package io.gridshed.region.results;
+
+import com.google.common.hash.HashCode;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.api.results.RegionResultsClient;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.results.proto.StoredVersion;
+import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.ResultRow;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A version in the store, with the immutable file that holds its parts. */
+record PublishedVersion(PublishedManifest<RegionalManifest> published, StoredVersion stored, Path file) {
+    static PublishedVersion locateVersion(StoredVersion stored, Path directory) {
+        return new PublishedVersion(
+                RegionResultsClient.parseManifest(stored.getPublication().getManifest()),
+                stored,
+                directory.resolve(stored.getPublication().getAttemptId() + ".parts"));
+    }
+
+    RegionalManifest getManifest() {
+        return published.manifest();
+    }
+
+    /** Returns no rows for a page past the last, which a version with another method may have. */
+    List<ResultRow> readRows(int pageIndex) {
+        return pageIndex < getManifest().pageCount()
+                ? RowCodec.decodeRows(ResultEncoding.decompressBytes(readPart(pageIndex)))
+                : List.of();
+    }
+
+    List<ControlSums> readControlSums() {
+        return IntStream.range(getManifest().pageCount(), stored.getPartEndOffsetsCount())
+                .mapToObj(partIndex -> ResultEncoding.decompressJson(readPart(partIndex), ControlSums.class))
+                .toList();
+    }
+
+    List<HashCode> getPageRoots() {
+        return stored.getPartRootsList().stream()
+                .limit(getManifest().pageCount())
+                .map(root -> HashCode.fromBytes(root.toByteArray()))
+                .toList();
+    }
+
+    private ByteString readPart(int partIndex) {
+        long startOffset = partIndex == 0 ? 0 : stored.getPartEndOffsets(partIndex - 1);
+        try {
+            return UnsafeByteOperations.unsafeWrap(MoreFiles.asByteSource(file)
+                    .slice(startOffset, stored.getPartEndOffsets(partIndex) - startOffset)
+                    .read());
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read partIndex=" + partIndex + " of " + file, e);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.gridshed.region.results;
+
+import com.google.common.base.Throwables;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.api.results.proto.CompressedJson;
+import io.gridshed.api.results.proto.KnownVersions;
+import io.gridshed.api.results.proto.ListVersionsRequest;
+import io.gridshed.api.results.proto.ManifestList;
+import io.gridshed.api.results.proto.ProofRequest;
+import io.gridshed.api.results.proto.ReadPageRequest;
+import io.gridshed.api.results.proto.RegionResultsServiceGrpc;
+import io.gridshed.api.results.proto.VersionRequest;
+import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.results.proto.SignedDocument;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The gRPC service for a region's result versions. */
+final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceImplBase {
+    private static final Logger LOG = LoggerFactory.getLogger(ResultService.class);
+
+    private final ControlPlane control;
+    private final ReplicatedLog log;
+    private final VersionReader reader;
+    private final VersionPublisher publisher;
+
+    ResultService(ControlPlane control, ReplicatedLog log, VersionReader reader, VersionPublisher publisher) {
+        this.control = control;
+        this.log = log;
+        this.reader = reader;
+        this.publisher = publisher;
+    }
+
+    @Override
+    public void requestVersion(VersionRequest request, StreamObserver<SignedDocument> response) {
+        answerCall(response, () -> {
+            BaselineMethod method =
+                    request.getMethod().isEmpty() ? null : BaselineMethod.parseName(request.getMethod());
+            return publisher
+                    .publishVersion(request.getEventId(), method, request.getReason())
+                    .signed()
+                    .toProto();
+        });
+    }
+
+    @Override
+    public void listVersions(ListVersionsRequest request, StreamObserver<ManifestList> response) {
+        answerCall(response, () -> {
+            log.readBarrier().join();
+            return listManifests(reader.store().getVersions(request.getEventId()));
+        });
+    }
+
+    @Override
+    public void listNewVersions(KnownVersions known, StreamObserver<ManifestList> response) {
+        answerCall(response, () -> {
+            log.readBarrier().join();
+            return listManifests(reader.store().listNewestVersions().stream()
+                    .filter(version -> version.getManifest().version()
+                            > known.getVersionsByEventIdOrDefault(
+                                    version.getManifest().eventId(), 0))
+                    .toList());
+        });
+    }
+
+    @Override
+    public void readPage(ReadPageRequest request, StreamObserver<CompressedJson> response) {
+        answerCall(response, () -> {
+            log.readBarrier().join();
+            return compressResponse(reader.readPage(request));
+        });
+    }
+
+    @Override
+    public void getProof(ProofRequest request, StreamObserver<CompressedJson> response) {
+        answerCall(response, () -> {
+            log.readBarrier().join();
+            control.startReadBarrier().join();
+            return compressResponse(reader.createProof(request));
+        });
+    }
+
+    private static ManifestList listManifests(List<PublishedVersion> versions) {
+        ManifestList.Builder list = ManifestList.newBuilder();
+        versions.forEach(
+                version -> list.addManifests(version.published().signed().toProto()));
+        return list.build();
+    }
+
+    private static CompressedJson compressResponse(Record value) {
+        return CompressedJson.newBuilder()
+                .setContent(ResultEncoding.compressJson(value))
+                .build();
+    }
+
+    private static <R> void answerCall(StreamObserver<R> response, Supplier<R> handler) {
+        R value;
+        try {
+            value = handler.get();
+        } catch (RuntimeException e) {
+            response.onError(convertFailure(e).asRuntimeException());
+            return;
+        }
+        response.onNext(value);
+        response.onCompleted();
+    }
+
+    private static Status convertFailure(RuntimeException failure) {
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof StatusRuntimeException rejection) {
+                return rejection.getStatus();
+            } else if (cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException) {
+                return Status.UNAVAILABLE.withDescription(cause.getMessage());
+            } else if (cause instanceof ReadingsExpiredException) {
+                return Status.FAILED_PRECONDITION.withDescription(cause.getMessage());
+            }
+        }
+        // Another replica may be intact, so the caller should try it.
+        LOG.error("A result request failed", failure);
+        return Status.UNAVAILABLE.withDescription(
+                Throwables.getRootCause(failure).toString());
+    }
+}

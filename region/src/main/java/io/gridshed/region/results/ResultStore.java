@@ -1,0 +1,222 @@
+package io.gridshed.region.results;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.results.proto.AddPart;
+import io.gridshed.core.results.proto.PublishVersion;
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.results.proto.RegionResultSnapshot;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.core.results.proto.StoredVersion;
+import io.gridshed.core.results.proto.TimeRange;
+import io.gridshed.replication.StateMachine;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The result versions of a region, as a state machine of its readings log.
+ *
+ * <p>The parts of the one open attempt stay in memory, and become a file only when their manifest applies, so no
+ * version is ever partly visible. Files are not synced: the log and its snapshots rebuild them at every start. Any
+ * thread may read.
+ */
+public final class ResultStore implements StateMachine {
+    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final String STATE_FILE = "state";
+    private static final String OPEN_PARTS_FILE = "open-parts";
+
+    private final Path directory;
+    private final Map<String, ImmutableList<PublishedVersion>> versionsByEventId = new ConcurrentHashMap<>();
+    private volatile ImmutableRangeSet<Long> retainedMillis = ImmutableRangeSet.of();
+    private final List<PublishedVersion> versionsInLogOrder = new ArrayList<>();
+    private final NavigableMap<Integer, AddPart> openParts = new TreeMap<>();
+    private long openAttemptId;
+
+    /** Creates an empty store, and deletes the content of {@code directory}. */
+    public ResultStore(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        MoreFiles.deleteDirectoryContents(directory);
+    }
+
+    public static ResultStore open(NodeContext context) throws IOException {
+        return new ResultStore(context.dataDirectory().resolve("results"));
+    }
+
+    /** Returns the times, in epoch milliseconds, whose readings are evidence and must outlive retention. */
+    public RangeSet<Long> getRetainedMillis() {
+        return retainedMillis;
+    }
+
+    /** Returns the versions of an event, oldest first. */
+    List<PublishedVersion> getVersions(String eventId) {
+        return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
+    }
+
+    List<PublishedVersion> listNewestVersions() {
+        return versionsByEventId.values().stream().map(List::getLast).toList();
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] bytes) {
+        try {
+            RegionResultEntry entry = RegionResultEntry.parseFrom(bytes);
+            String rejection = switch (entry.getKindCase()) {
+                case BEGIN_ATTEMPT -> {
+                    replaceAttempt(index);
+                    retainRanges(entry.getBeginAttempt().getInputRangesList());
+                    yield "";
+                }
+                case ADD_PART -> addPart(entry.getAddPart());
+                case PUBLISH_VERSION -> publishVersion(entry.getPublishVersion());
+                case KIND_NOT_SET -> throw new InvalidProtocolBufferException("Unknown kind of entry");
+            };
+            return ResultEntryOutcome.newBuilder()
+                    .setRejection(rejection)
+                    .build()
+                    .toByteArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot apply the result entry at index=" + index, e);
+        }
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        List<PublishedVersion> versions = List.copyOf(versionsInLogOrder);
+        List<AddPart> parts = List.copyOf(openParts.values());
+        RegionResultSnapshot.Builder state = RegionResultSnapshot.newBuilder()
+                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+                .setAttemptId(openAttemptId);
+        for (Range<Long> range : retainedMillis.asRanges()) {
+            state.addRetainedRangesBuilder()
+                    .setStartMillis(range.lowerEndpoint())
+                    .setEndMillis(range.upperEndpoint());
+        }
+        return snapshotDirectory -> {
+            for (PublishedVersion version : versions) {
+                state.addVersions(version.stored());
+                Files.createLink(snapshotDirectory.resolve(version.file().getFileName()), version.file());
+            }
+            Files.write(snapshotDirectory.resolve(STATE_FILE), state.build().toByteArray());
+            try (OutputStream output = openOutput(snapshotDirectory.resolve(OPEN_PARTS_FILE))) {
+                for (AddPart part : parts) {
+                    part.writeDelimitedTo(output);
+                }
+            }
+        };
+    }
+
+    /** Versions are only ever appended, so the snapshot extends the present ones, and their readers are unaffected. */
+    @Override
+    public void restoreSnapshot(Path snapshotDirectory) throws IOException {
+        var state = RegionResultSnapshot.parseFrom(Files.readAllBytes(snapshotDirectory.resolve(STATE_FILE)));
+        checkState(
+                state.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
+                "%s has the unsupported format_version=%s",
+                snapshotDirectory,
+                state.getFormatVersion());
+        for (StoredVersion stored :
+                state.getVersionsList().subList(versionsInLogOrder.size(), state.getVersionsCount())) {
+            PublishedVersion version = PublishedVersion.locateVersion(stored, directory);
+            Files.createLink(
+                    version.file(), snapshotDirectory.resolve(version.file().getFileName()));
+            addVersion(version);
+        }
+        retainRanges(state.getRetainedRangesList());
+        replaceAttempt(state.getAttemptId());
+        try (InputStream input =
+                new BufferedInputStream(Files.newInputStream(snapshotDirectory.resolve(OPEN_PARTS_FILE)))) {
+            for (AddPart part; (part = AddPart.parseDelimitedFrom(input)) != null; ) {
+                openParts.put(part.getPartIndex(), part);
+            }
+        }
+    }
+
+    private void replaceAttempt(long attemptId) {
+        openAttemptId = attemptId;
+        openParts.clear();
+    }
+
+    private void retainRanges(List<TimeRange> ranges) {
+        RangeSet<Long> union = TreeRangeSet.create(retainedMillis);
+        ranges.forEach(range -> union.add(Range.closedOpen(range.getStartMillis(), range.getEndMillis())));
+        retainedMillis = ImmutableRangeSet.copyOf(union);
+    }
+
+    private String addPart(AddPart part) {
+        if (part.getAttemptId() != openAttemptId) {
+            return describeClosedAttempt(part.getAttemptId());
+        }
+        openParts.put(part.getPartIndex(), part);
+        return "";
+    }
+
+    private String publishVersion(PublishVersion publication) throws IOException {
+        if (publication.getAttemptId() != openAttemptId) {
+            return describeClosedAttempt(publication.getAttemptId());
+        }
+        NavigableMap<Integer, AddPart> parts = openParts.subMap(0, true, publication.getPartCount(), false);
+        if (parts.size() != publication.getPartCount()) {
+            return "The attempt has %d of part_count=%d parts".formatted(parts.size(), publication.getPartCount());
+        }
+        List<PublishedVersion> versions = getVersions(publication.getEventId());
+        String newestHash =
+                versions.isEmpty() ? "" : versions.getLast().published().hash();
+        if (!publication.getPreviousHash().equals(newestHash)) {
+            return "previous_hash=" + publication.getPreviousHash() + " is not the newest, " + newestHash;
+        }
+        StoredVersion.Builder stored = StoredVersion.newBuilder().setPublication(publication);
+        long endOffset = 0;
+        for (AddPart part : parts.values()) {
+            endOffset += part.getContent().size();
+            stored.addPartRoots(part.getRoot()).addPartEndOffsets(endOffset);
+        }
+        PublishedVersion version = PublishedVersion.locateVersion(stored.build(), directory);
+        try (OutputStream output = openOutput(version.file())) {
+            for (AddPart part : parts.values()) {
+                part.getContent().writeTo(output);
+            }
+        }
+        addVersion(version);
+        replaceAttempt(0);
+        return "";
+    }
+
+    private void addVersion(PublishedVersion version) {
+        versionsInLogOrder.add(version);
+        String eventId = version.stored().getPublication().getEventId();
+        versionsByEventId.put(
+                eventId,
+                ImmutableList.<PublishedVersion>builder()
+                        .addAll(getVersions(eventId))
+                        .add(version)
+                        .build());
+    }
+
+    private static String describeClosedAttempt(long attemptId) {
+        return "attempt_id=" + attemptId + " is no longer open";
+    }
+
+    private static OutputStream openOutput(Path file) throws IOException {
+        return new BufferedOutputStream(Files.newOutputStream(file), 1 << 20);
+    }
+}

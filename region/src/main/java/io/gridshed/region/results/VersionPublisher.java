@@ -1,0 +1,274 @@
+package io.gridshed.region.results;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.Manifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultSettings;
+import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.results.proto.AddPart;
+import io.gridshed.core.results.proto.BeginAttempt;
+import io.gridshed.core.results.proto.PublishVersion;
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.Status;
+import java.security.PrivateKey;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Computes result versions and commits them to the readings log, one at a time. Thread-safe. */
+final class VersionPublisher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionPublisher.class);
+
+    /** Limits how long readings wait in the log behind result rows. */
+    private static final int CONCURRENT_PART_COUNT = 32;
+
+    private static final int MAX_WAITING_REQUEST_COUNT = 16;
+    private static final int MAX_WORKER_COUNT = 12;
+
+    private final RegionConfig region;
+    private final ResultSettings settings;
+    private final PrivateKey signingKey;
+    private final ControlPlane control;
+    private final ReadingSource source;
+    private final ReplicatedLog log;
+    private final ResultStore store;
+    private final ReentrantLock attemptLock = new ReentrantLock(true);
+
+    /** Leaves half of the cores to the gateway. */
+    private final ForkJoinPool workers =
+            new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT));
+
+    VersionPublisher(
+            RegionConfig region,
+            ResultSettings settings,
+            PrivateKey signingKey,
+            ControlPlane control,
+            ReadingSource source,
+            ReplicatedLog log,
+            ResultStore store) {
+        this.region = region;
+        this.settings = settings;
+        this.signingKey = signingKey;
+        this.control = control;
+        this.source = source;
+        this.log = log;
+        this.store = store;
+    }
+
+    /** Returns whether this node may publish. Two publishers would be safe, but would discard each other's attempts. */
+    boolean canPublish() {
+        return log.getStatus().isLeader() && control.isClockValid();
+    }
+
+    /**
+     * Returns a version that includes everything committed before the call. That is the newest existing version if its
+     * rows, parameters and stage would be the same.
+     *
+     * @param method null for that of the preceding version, or the configured one
+     * @throws io.grpc.StatusRuntimeException if the event is unknown or running, or another node has to publish
+     */
+    PublishedManifest<RegionalManifest> publishVersion(String eventId, @Nullable BaselineMethod method, String reason) {
+        if (!canPublish() || attemptLock.getQueueLength() >= MAX_WAITING_REQUEST_COUNT) {
+            throw Status.UNAVAILABLE
+                    .withDescription("This node does not lead the readings log, or has too many result requests")
+                    .asRuntimeException();
+        }
+        attemptLock.lock();
+        try {
+            control.startReadBarrier().join();
+            log.readBarrier().join();
+            return runAttempt(eventId, method, reason);
+        } finally {
+            attemptLock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        workers.shutdownNow();
+    }
+
+    private PublishedManifest<RegionalManifest> runAttempt(
+            String eventId, @Nullable BaselineMethod method, String reason) {
+        long controlIndex = control.getState().getAppliedIndex();
+        List<RegionEvent> events = control.getState().getEvents().stream()
+                .flatMap(event -> event.findAsOf(controlIndex).stream())
+                .toList();
+        RegionEvent event = findEndedEvent(events, eventId);
+        List<RegionEvent> otherEvents = events.stream()
+                .filter(other -> !other.getEventId().equals(eventId)
+                        && !other.selectedDevices().isEmpty())
+                .toList();
+        PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
+        RegionalManifest previousManifest = previous == null ? null : previous.getManifest();
+        VerificationParameters requested = createParameters(event, otherEvents, method, previousManifest);
+        // Decided before the cut, so that a final version holds every reading that arrived in time.
+        ResultStage stage = determineStage(requested, previousManifest);
+
+        // Retention cannot remove the inputs once this entry has applied, so availability is checked afterwards.
+        long attemptId = appendEntry(RegionResultEntry.newBuilder()
+                        .setBeginAttempt(
+                                BeginAttempt.newBuilder().addAllInputRanges(StoredReadings.listInputRanges(requested))))
+                .join();
+        StoredReadings readings = new StoredReadings(source, attemptId, requested).limitLookBack();
+        VerificationParameters parameters = readings.parameters();
+        var participants =
+                new EventParticipants(event, otherEvents, control.getState().getRegistry(), parameters);
+        ComputedVersion content = ComputedVersion.computeVersion(participants, readings, previous, workers);
+        String rowsRoot = content.computeRowsRoot();
+        if (previous != null
+                && stage != ResultStage.FINAL
+                && previous.getManifest().rowsRoot().equals(rowsRoot)
+                && previous.getManifest().parameters().equals(parameters)) {
+            return previous.published();
+        }
+
+        RegionalManifest manifest = new RegionalManifest(
+                Manifest.FORMAT_VERSION,
+                eventId,
+                region.name(),
+                previousManifest == null ? 1 : previousManifest.version() + 1,
+                previous == null ? "" : previous.published().hash(),
+                stage,
+                reason,
+                Instant.ofEpochMilli(control.getRegionTimeMillis()),
+                new RegionalManifest.Cut(controlIndex, attemptId),
+                parameters,
+                content.pages().size(),
+                rowsRoot,
+                content.summary().computeTotals(),
+                content.summary().summarizeStrata(content.controlSums()));
+        return commitVersion(manifest, content.listParts(attemptId));
+    }
+
+    private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {
+        RegionEvent event = events.stream()
+                .filter(candidate -> candidate.getEventId().equals(eventId))
+                .findFirst()
+                .orElseThrow(() -> Status.NOT_FOUND
+                        .withDescription("region=%s has no event_id=%s".formatted(region.name(), eventId))
+                        .asRuntimeException());
+        if (event.isRunning()) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("event_id=%s has no result yet: it runs in region=%s until %s"
+                            .formatted(
+                                    eventId,
+                                    region.name(),
+                                    Instant.ofEpochMilli(event.getSpec().getEndMillis())))
+                    .asRuntimeException();
+        }
+        return event;
+    }
+
+    private VerificationParameters createParameters(
+            RegionEvent event,
+            List<RegionEvent> otherEvents,
+            @Nullable BaselineMethod method,
+            @Nullable RegionalManifest previous) {
+        int intervalSeconds = source.getIntervalSeconds();
+        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        Instant windowStart = Instant.ofEpochMilli(window.startMillis());
+        LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
+        List<LocalDate> eventDays = otherEvents.stream()
+                .flatMap(other ->
+                        EventWindow.computeWindow(other, intervalSeconds).listDates(region.timeZone()).stream())
+                .filter(date -> isInLookBack(date, eventDate) && !date.equals(eventDate))
+                .toList();
+        BaselineMethod defaultMethod =
+                previous == null ? settings.method() : previous.parameters().method();
+        return new VerificationParameters(
+                method == null ? defaultMethod : method,
+                windowStart,
+                Instant.ofEpochMilli(window.endMillis()),
+                intervalSeconds,
+                region.timeZone(),
+                region.holidays().stream()
+                        .filter(date -> isInLookBack(date, eventDate))
+                        .toList(),
+                eventDays,
+                previous == null
+                        ? VerificationParameters.MAX_LOOK_BACK_DAYS
+                        : previous.parameters().lookBackDays(),
+                settings.minimumControlCount());
+    }
+
+    /** Other dates stay out of the parameters, so that they cause no new version. */
+    private static boolean isInLookBack(LocalDate date, LocalDate eventDate) {
+        return !date.isAfter(eventDate)
+                && !date.isBefore(eventDate.minusDays(VerificationParameters.MAX_LOOK_BACK_DAYS));
+    }
+
+    private ResultStage determineStage(VerificationParameters parameters, @Nullable RegionalManifest previous) {
+        if (previous != null && previous.stage() != ResultStage.PROVISIONAL) {
+            return ResultStage.RESTATEMENT;
+        }
+        long finalMillis =
+                parameters.windowEnd().plusSeconds(settings.finalDelayS()).toEpochMilli();
+        return control.getRegionTimeMillis() >= finalMillis ? ResultStage.FINAL : ResultStage.PROVISIONAL;
+    }
+
+    private PublishedManifest<RegionalManifest> commitVersion(RegionalManifest manifest, List<AddPart> parts) {
+        for (List<AddPart> batch : Lists.partition(parts, CONCURRENT_PART_COUNT)) {
+            batch.stream()
+                    .map(part -> appendEntry(RegionResultEntry.newBuilder().setAddPart(part)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        PublishedManifest<RegionalManifest> published = ResultEncoding.signManifest(manifest, signingKey);
+        appendEntry(RegionResultEntry.newBuilder()
+                        .setPublishVersion(PublishVersion.newBuilder()
+                                .setAttemptId(manifest.cut().readingsIndex())
+                                .setEventId(manifest.eventId())
+                                .setPreviousHash(manifest.previousHash())
+                                .setPartCount(parts.size())
+                                .setManifest(published.signed().toProto())))
+                .join();
+        LOG.info(
+                "Published event_id={} version={} stage={} treated_count={} shed_wh={}",
+                manifest.eventId(),
+                manifest.version(),
+                manifest.stage(),
+                manifest.totals().treatedCount(),
+                manifest.totals().shedWh());
+        return published;
+    }
+
+    /** Returns a future of the entry's index, which fails if the store rejects the entry. */
+    private CompletableFuture<Long> appendEntry(RegionResultEntry.Builder entry) {
+        return log.append(entry.build().toByteArray()).thenApply(VersionPublisher::getAcceptedIndex);
+    }
+
+    private static long getAcceptedIndex(AppliedEntry applied) {
+        try {
+            String rejection = ResultEntryOutcome.parseFrom(applied.result()).getRejection();
+            if (!rejection.isEmpty()) {
+                throw Status.UNAVAILABLE.withDescription(rejection).asRuntimeException();
+            }
+            return applied.index();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(
+                    "The outcome of the entry at index=" + applied.index() + " is malformed", e);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.gridshed.region.results;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.api.results.ResultResponses;
+import io.gridshed.api.results.proto.ProofRequest;
+import io.gridshed.api.results.proto.ReadPageRequest;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.results.MerkleTree;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RowChange;
+import io.gridshed.core.results.RowChange.VersionPage;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.Verifier;
+import io.gridshed.core.verification.Verifier.Explanation;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+
+/** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
+record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry registry) {
+    /** Returns the {@link ResultResponses} record of the requested view. */
+    Record readPage(ReadPageRequest request) {
+        PublishedVersion version = getVersion(request.getEventId(), request.getVersion());
+        int pageIndex = request.getPageIndex();
+        int pageCount = version.getManifest().pageCount();
+        if (pageIndex < 0 || pageIndex >= pageCount) {
+            throw reportNotFound("page=%d does not exist; page_count=%d".formatted(pageIndex, pageCount));
+        }
+        List<ResultRow> rows = version.readRows(pageIndex);
+        return switch (request.getView()) {
+            case PAGE_VIEW_ROWS, UNRECOGNIZED -> new ResultResponses.Rows(rows);
+            case PAGE_VIEW_TREATED_ROWS ->
+                new ResultResponses.Rows(
+                        rows.stream().filter(row -> row.participant().treated()).toList());
+            case PAGE_VIEW_EVIDENCE ->
+                new ResultResponses.Evidence(
+                        rows,
+                        explainRows(version, rows, version.readControlSums()).stream()
+                                .map(Explanation::readings)
+                                .toList());
+            case PAGE_VIEW_CHANGES -> {
+                VersionPage earlier = null;
+                if (request.getBaseVersion() > 0) {
+                    PublishedVersion base = getVersion(request.getEventId(), request.getBaseVersion());
+                    earlier = new VersionPage(base.getManifest(), base.readRows(pageIndex));
+                }
+                yield new ResultResponses.Changes(
+                        RowChange.listChanges(earlier, new VersionPage(version.getManifest(), rows)));
+            }
+        };
+    }
+
+    DeviceProof createProof(ProofRequest request) {
+        PublishedVersion version = getVersion(request.getEventId(), request.getVersion());
+        int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
+        int pageIndex = deviceIndex / Verifier.PAGE_SIZE;
+        List<ResultRow> rows = deviceIndex == DeviceIdTable.NOT_FOUND ? List.of() : version.readRows(pageIndex);
+        int rowIndex = Iterables.indexOf(rows, row -> row.participant().deviceIndex() == deviceIndex);
+        if (rowIndex < 0) {
+            throw reportNotFound("device_id=%s has no row in region=%s"
+                    .formatted(request.getDeviceId(), version.getManifest().region()));
+        }
+        ResultRow row = rows.get(rowIndex);
+        List<ControlSums> controlSums = version.readControlSums().stream()
+                .filter(sums -> sums.key().stratum() == row.participant().stratum())
+                .toList();
+        Explanation explanation =
+                explainRows(version, List.of(row), controlSums).getFirst();
+        List<MerkleTree.PathStep> path =
+                MerkleTree.computePath(rows.stream().map(RowCodec::hashRow).toList(), rowIndex);
+        path.addAll(MerkleTree.computePath(version.getPageRoots(), pageIndex));
+        return new DeviceProof(
+                version.published().signed(), row, explanation.readings(), explanation.baselineWh(), controlSums, path);
+    }
+
+    /** Recomputes published rows at their cut, and fails rather than return evidence that does not match them. */
+    private List<Explanation> explainRows(PublishedVersion version, List<ResultRow> rows, List<ControlSums> sums) {
+        RegionalManifest manifest = version.getManifest();
+        List<Explanation> explanations = new Verifier(manifest.parameters())
+                .explainRows(
+                        rows.stream().map(ResultRow::participant).toList(),
+                        new StoredReadings(source, manifest.cut().readingsIndex(), manifest.parameters()),
+                        sums);
+        for (int index = 0; index < rows.size(); index++) {
+            checkState(
+                    explanations.get(index).row().equals(rows.get(index)),
+                    "The stored readings do not reproduce device_id=%s in version=%s of event_id=%s",
+                    rows.get(index).participant().deviceId(),
+                    manifest.version(),
+                    manifest.eventId());
+        }
+        return explanations;
+    }
+
+    private PublishedVersion getVersion(String eventId, int version) {
+        List<PublishedVersion> versions = store.getVersions(eventId);
+        if (version < 1 || version > versions.size()) {
+            throw reportNotFound("event_id=%s has no version=%d in this region; it has %d versions"
+                    .formatted(eventId, version, versions.size()));
+        }
+        return versions.get(version - 1);
+    }
+
+    private static StatusRuntimeException reportNotFound(String description) {
+        return Status.NOT_FOUND.withDescription(description).asRuntimeException();
+    }
+}

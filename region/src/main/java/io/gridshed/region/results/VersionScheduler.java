@@ -1,0 +1,98 @@
+package io.gridshed.region.results;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultSettings;
+import io.gridshed.core.results.ResultStage;
+import io.gridshed.region.control.ControlPlane;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the life cycle of results: a provisional version after the event, a version for each batch of late data, and
+ * a final version. Its own state only saves work, so a new leader needs none of it. Not thread-safe.
+ */
+final class VersionScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionScheduler.class);
+    private static final long RETRY_DELAY_MILLIS = 30_000;
+
+    /** The last search for late data, which covered the readings log up to {@code readingsIndex}. */
+    private record Check(long timeMillis, long readingsIndex) {}
+
+    private final ResultSettings settings;
+    private final ControlPlane control;
+    private final ReadingSource source;
+    private final ResultStore store;
+    private final VersionPublisher publisher;
+    private final Map<String, Check> lastChecks = new HashMap<>();
+    private final Map<String, Long> retryMillis = new HashMap<>();
+
+    VersionScheduler(
+            ResultSettings settings,
+            ControlPlane control,
+            ReadingSource source,
+            ResultStore store,
+            VersionPublisher publisher) {
+        this.settings = settings;
+        this.control = control;
+        this.source = source;
+        this.store = store;
+        this.publisher = publisher;
+    }
+
+    void publishDueVersions() {
+        for (RegionEvent event : control.getState().getEvents()) {
+            if (event.isRunning() || !publisher.canPublish()) {
+                continue;
+            }
+            long nowMillis = control.getRegionTimeMillis();
+            if (nowMillis < retryMillis.getOrDefault(event.getEventId(), 0L)) {
+                continue;
+            }
+            try {
+                publishIfDue(event, nowMillis);
+            } catch (RuntimeException e) {
+                LOG.warn("Cannot publish a result version of event_id={}; will retry", event.getEventId(), e);
+                retryMillis.put(event.getEventId(), nowMillis + RETRY_DELAY_MILLIS);
+            }
+        }
+    }
+
+    private void publishIfDue(RegionEvent event, long nowMillis) {
+        String eventId = event.getEventId();
+        long elapsedMillis = nowMillis
+                - EventWindow.computeWindow(event, source.getIntervalSeconds()).endMillis();
+        PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
+        if (newest == null) {
+            if (elapsedMillis >= settings.provisionalDelayS() * 1000L) {
+                publisher.publishVersion(eventId, null, "The event has ended");
+            }
+        } else if (newest.getManifest().stage() == ResultStage.PROVISIONAL
+                && elapsedMillis >= settings.finalDelayS() * 1000L) {
+            publisher.publishVersion(eventId, null, "The period for buffered readings has ended");
+        } else {
+            publishLateData(newest.getManifest(), nowMillis);
+        }
+    }
+
+    private void publishLateData(RegionalManifest newest, long nowMillis) {
+        Check lastCheck = lastChecks.getOrDefault(newest.eventId(), new Check(0, 0));
+        long lastMillis = Math.max(lastCheck.timeMillis, newest.publishedAt().toEpochMilli());
+        if (nowMillis - lastMillis < settings.restatementIntervalS() * 1000L) {
+            return;
+        }
+        long changeIndex = StoredReadings.listInputRanges(newest.parameters()).stream()
+                .mapToLong(range -> source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()))
+                .max()
+                .orElse(0);
+        if (changeIndex > Math.max(lastCheck.readingsIndex, newest.cut().readingsIndex())) {
+            publisher.publishVersion(newest.eventId(), null, "Late or corrected readings have arrived");
+        }
+        lastChecks.put(newest.eventId(), new Check(nowMillis, changeIndex));
+    }
+}
