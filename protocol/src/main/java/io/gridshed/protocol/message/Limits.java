@@ -15,7 +15,8 @@ public final class Limits {
 
     private Limits() {}
 
-    static void checkRange(String name, long value, long minimum, long maximum) {
+    /** Throws {@link IllegalArgumentException} if {@code value} is outside the closed range. */
+    public static void checkRange(String name, long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {
             throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + ".." + maximum);
         }

@@ -77,6 +77,10 @@ public final class PayloadReader {
     }
 
     public static UploadReply readUploadReply(ByteReader input) {
+        int kind = input.readByte();
+        if (kind != PayloadCodes.REPLY_UPLOAD) {
+            throw new MalformedMessageException("upload reply kind=" + kind + " is not " + PayloadCodes.REPLY_UPLOAD);
+        }
         try {
             return new UploadReply(
                     readTime(input, "firstIntervalStartMillis"),

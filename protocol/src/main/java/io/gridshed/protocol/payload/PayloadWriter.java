@@ -74,7 +74,9 @@ public final class PayloadWriter {
     }
 
     public static void writeUploadReply(ByteWriter output, UploadReply reply) {
-        output.writeVarint(reply.firstIntervalStartMillis()).writeVarint(reply.storedCount());
+        output.writeByte(PayloadCodes.REPLY_UPLOAD)
+                .writeVarint(reply.firstIntervalStartMillis())
+                .writeVarint(reply.storedCount());
         writeUploadCredit(output, reply.uploadCredit());
     }
 

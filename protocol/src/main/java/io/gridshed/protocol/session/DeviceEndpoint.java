@@ -184,10 +184,7 @@ public final class DeviceEndpoint {
                 PayloadReader.readCommand(inner.openPayload()));
     }
 
-    /**
-     * The token is not authenticated, so the kind in it may be false. The caller accepts a response only if its request
-     * number, which is authenticated, belongs to an outstanding request of that kind.
-     */
+    /** A false kind in the unauthenticated token selects the wrong context or payload type, and both are refused. */
     private @Nullable FromNode decodeResponse(int sessionNumber, DeviceSession session) {
         int kind = getRequestKind();
         int requestNumber = getRequestNumber();

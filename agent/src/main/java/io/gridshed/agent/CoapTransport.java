@@ -1,0 +1,304 @@
+package io.gridshed.agent;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.message.Confirmation;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.DeviceEndpoint;
+import io.gridshed.protocol.session.DeviceSession;
+import io.gridshed.protocol.session.FromNode;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the exchanges of a device's CoAP sessions: handshakes, syncs, retransmission and backoff. */
+final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.SessionLookup {
+    /** After this many failed attempts, a healthy standby becomes the primary. It costs one sync. */
+    private static final int PROMOTION_FAILURE_COUNT = 2;
+
+    /** After this many, the link gives up its session and tries another node. */
+    private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
+
+    private static final int MAX_BACKOFF_MILLIS = 20_000;
+    private static final int MAX_BACKOFF_EXPONENT = 8;
+
+    private final DeviceCore core;
+    private final int connectionId;
+    private final NodeLinks links;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+    private final KeepaliveSchedule keepalives;
+    private int nextHelloNumber;
+
+    CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
+        this.core = core;
+        this.connectionId = connectionId;
+        this.links = new NodeLinks(core, nowMillis);
+        this.keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
+        // A CoAP stack could take the hellos of a rebooted device for duplicates if they restarted at 0.
+        this.nextHelloNumber = core.runtime.random.nextInt(DeviceEndpoint.MAX_HELLO_NUMBER);
+    }
+
+    long getNextDeadlineMillis() {
+        long deadlineMillis = Long.MAX_VALUE;
+        for (int index = 0; index < links.getCount(); index++) {
+            deadlineMillis = Math.min(deadlineMillis, links.getLink(index).deadlineMillis);
+        }
+        return deadlineMillis;
+    }
+
+    boolean isConnected() {
+        return links.getPrimary().isHealthy();
+    }
+
+    /** Returns whether every link has given up on a node since its last reply. */
+    boolean hasFailedEverywhere() {
+        for (int index = 0; index < links.getCount(); index++) {
+            if (links.getLink(index).failedNodeCount == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable DeviceSession findSession(int sessionNumber) {
+        NodeLink link = links.findLink(sessionNumber);
+        return link == null ? null : link.session;
+    }
+
+    long findRequestSentMillis(FromNode.SyncResponse response) {
+        NodeLink link = findLink(response.sessionNumber(), response.session());
+        return link == null ? DeviceAgent.NOT_OUTSTANDING : link.findSentMillis(response.requestNumber());
+    }
+
+    /** Syncs with every node at once and without backoff. The sessions are kept, so it takes one round trip. */
+    void restartExchanges(long nowMillis) {
+        for (int index = 0; index < links.getCount(); index++) {
+            NodeLink link = links.getLink(index);
+            link.failedAttemptCount = 0;
+            link.failedNodeCount = 0;
+            link.scheduleExchange(nowMillis);
+        }
+        keepalives.resetInterval(nowMillis);
+    }
+
+    /** Syncs with the primary even if a sync is outstanding, because that one carries an outdated status. */
+    void reportStatus(long nowMillis) {
+        links.getPrimary().scheduleExchange(nowMillis);
+    }
+
+    @Override
+    public void requestSync(long nowMillis) {
+        if (!links.getPrimary().isAwaitingReply()) {
+            reportStatus(nowMillis);
+        }
+    }
+
+    @Override
+    public void sendUpload(ReadingChunk chunk, boolean isBacklog, long nowMillis) {
+        NodeLink primary = links.getPrimary();
+        DeviceSession session = primary.session;
+        AgentRuntime runtime = core.runtime;
+        if (session == null || session.isExhausted()) {
+            core.uploader.suspendUploads();
+        } else if (isBacklog) {
+            runtime.endpoint.writeBacklogUpload(session, core.credentials.key(), chunk, runtime.output);
+            sendOutput(primary, MessageKind.BACKLOG_UPLOAD);
+        } else {
+            runtime.endpoint.writeUpload(session, chunk, runtime.output);
+            sendOutput(primary, MessageKind.UPLOAD);
+        }
+    }
+
+    void advanceTime(long nowMillis) {
+        // A timeout may reorder the links, so the scan restarts after each action.
+        int index = 0;
+        while (index < links.getCount()) {
+            NodeLink link = links.getLink(index);
+            if (link.deadlineMillis > nowMillis) {
+                index++;
+                continue;
+            }
+            if (link.isAwaitingReply()) {
+                recordFailure(link, nowMillis);
+            } else if (link.probeDelayMillis > 0) {
+                keepalives.recordProbeFailure();
+            }
+            if (links.findLink(link.sessionNumber) != null) {
+                sendAttempt(link, nowMillis);
+            }
+            index = 0;
+        }
+    }
+
+    void receiveMessage(FromNode message, long nowMillis) {
+        NodeLink link = links.findLink(message.sessionNumber());
+        if (link == null) {
+            return;
+        }
+        switch (message) {
+            case FromNode.HelloReply reply -> receiveChallenge(link, reply, nowMillis);
+            case FromNode.UnknownDevice rejection -> {
+                if (isOutstandingHello(link, rejection.helloNumber())) {
+                    link.failedAttemptCount = MAX_FAILED_ATTEMPT_COUNT - 1;
+                }
+            }
+            case FromNode.NoSession rejection -> receiveNoSession(link, rejection, nowMillis);
+            case FromNode.SyncResponse response -> receiveSyncReply(link, response, nowMillis);
+            case FromNode.UploadResponse response -> core.uploader.receiveReply(response.reply(), nowMillis);
+            case FromNode.Push push -> receivePush(link, push, nowMillis);
+        }
+    }
+
+    private void sendAttempt(NodeLink link, long nowMillis) {
+        AgentRuntime runtime = core.runtime;
+        if (link.session != null && link.session.isExhausted()) {
+            links.resetSession(link, nowMillis);
+        }
+        DeviceSession session = link.session;
+        if (session == null) {
+            nextHelloNumber = (nextHelloNumber + 1) % DeviceEndpoint.MAX_HELLO_NUMBER;
+            DeviceEndpoint.writeHello(
+                    core.credentials.deviceId(), connectionId, link.sessionNumber, nextHelloNumber, runtime.output);
+            link.recordAttempt(nextHelloNumber, nowMillis);
+        } else {
+            boolean isPrimary = links.isPrimary(link);
+            link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
+            var request =
+                    core.createSyncRequest(isPrimary, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+            link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
+        }
+        link.deadlineMillis = nowMillis + computeBackoffMillis(link);
+        sendOutput(link, session == null ? MessageKind.HELLO : MessageKind.SYNC);
+    }
+
+    /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
+    private long computeBackoffMillis(NodeLink link) {
+        int exponent = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
+        long backoffMillis = (long) roundTrip.getTimeoutMillis() << Math.min(exponent, MAX_BACKOFF_EXPONENT);
+        return core.runtime.addJitter(Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
+    }
+
+    private void recordFailure(NodeLink link, long nowMillis) {
+        link.failedAttemptCount++;
+        if (link.failedAttemptCount >= PROMOTION_FAILURE_COUNT) {
+            links.promoteStandby(link, nowMillis);
+        }
+        if (link.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
+            links.replaceFailedNode(link, nowMillis);
+        }
+    }
+
+    private void receiveChallenge(NodeLink link, FromNode.HelloReply reply, long nowMillis) {
+        if (isOutstandingHello(link, reply.helloNumber())) {
+            AgentRuntime runtime = core.runtime;
+            link.session = runtime.endpoint.openSession(
+                    core.credentials.key(),
+                    reply.challenge(),
+                    connectionId,
+                    link.sessionNumber,
+                    runtime.random.nextLong());
+            link.scheduleExchange(nowMillis);
+        }
+    }
+
+    private void receiveNoSession(NodeLink link, FromNode.NoSession rejection, long nowMillis) {
+        DeviceSession session = link.session;
+        boolean isOutstanding = link.findSentMillis(rejection.requestNumber()) != DeviceAgent.NOT_OUTSTANDING
+                || (links.isPrimary(link) && core.uploader.hasPendingUpload());
+        if (session == null || !isOutstanding) {
+            return;
+        }
+        links.resetSession(link, nowMillis);
+        // An established session ends when its node restarts. A new one that is refused means a wrong key.
+        if (!session.isEstablished()) {
+            recordFailure(link, nowMillis);
+            link.scheduleExchange(nowMillis + computeBackoffMillis(link));
+        }
+    }
+
+    private void receiveSyncReply(NodeLink link, FromNode.SyncResponse response, long nowMillis) {
+        long sentMillis = findRequestSentMillis(response);
+        if (sentMillis == DeviceAgent.NOT_OUTSTANDING) {
+            return;
+        }
+        response.session().markEstablished();
+        switch (response.reply()) {
+            case SyncReply.Current current -> {
+                completeExchange(link, sentMillis, nowMillis);
+                boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
+                if (links.isPrimary(link)) {
+                    core.uploader.grantCredit(current.uploadCredit(), nowMillis);
+                }
+                links.reviewNodes(nowMillis);
+                if (needsSync) {
+                    reportStatus(nowMillis);
+                }
+            }
+            case SyncReply.KeepaliveAck _ -> completeExchange(link, sentMillis, nowMillis);
+            case SyncReply.Redirect redirect -> followRedirect(link, redirect.nodeList(), nowMillis);
+            case SyncReply.Unavailable unavailable -> {
+                links.promoteStandby(link, nowMillis);
+                NodeAddress refusingNode = link.node;
+                recordFailure(link, nowMillis);
+                if (link.node.equals(refusingNode)) {
+                    long retryMillis = core.runtime.addJitter(unavailable.retryAfterMillis());
+                    link.scheduleExchange(nowMillis + Math.max(retryMillis, computeBackoffMillis(link)));
+                }
+            }
+        }
+    }
+
+    private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
+        roundTrip.addSample(nowMillis - sentMillis);
+        link.failedAttemptCount = 0;
+        link.failedNodeCount = 0;
+        int probeDelayMillis = link.probeDelayMillis;
+        link.scheduleExchange(
+                probeDelayMillis > 0
+                        ? nowMillis + probeDelayMillis + KeepaliveSchedule.MARGIN_MILLIS
+                        : keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis));
+        link.probeDelayMillis = probeDelayMillis;
+    }
+
+    /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */
+    private void followRedirect(NodeLink link, NodeList nodeList, long nowMillis) {
+        long startMillis = link.failedNodeCount == 0 ? nowMillis : nowMillis + computeBackoffMillis(link);
+        core.setNodeList(nodeList);
+        links.replaceAllNodes(link.failedNodeCount + 1, startMillis);
+    }
+
+    private void receivePush(NodeLink link, FromNode.Push push, long nowMillis) {
+        if (link.session == null || !link.session.acceptPush(push)) {
+            return;
+        }
+        boolean needsSync = core.applyPush(push.command(), nowMillis);
+        core.runtime.endpoint.writeConfirmation(
+                push, new Confirmation(core.readStatus(nowMillis)), core.runtime.output);
+        sendOutput(link, MessageKind.CONFIRMATION);
+        if (link.probeDelayMillis > 0 && !link.isAwaitingReply()) {
+            // An earlier push ends the probe without a result, because its confirmation refreshes the mapping.
+            if (nowMillis - link.getLastSentMillis() >= link.probeDelayMillis - KeepaliveSchedule.MARGIN_MILLIS / 5) {
+                keepalives.recordProbeSuccess(link.probeDelayMillis);
+            }
+            link.scheduleExchange(keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis));
+        }
+        if (needsSync) {
+            requestSync(nowMillis);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Session numbers repeat; the object is the session's identity.
+    private @Nullable NodeLink findLink(int sessionNumber, DeviceSession session) {
+        NodeLink link = links.findLink(sessionNumber);
+        return link != null && link.session == session ? link : null;
+    }
+
+    private static boolean isOutstandingHello(NodeLink link, int helloNumber) {
+        return link.session == null && link.findSentMillis(helloNumber) != DeviceAgent.NOT_OUTSTANDING;
+    }
+
+    private void sendOutput(NodeLink link, MessageKind kind) {
+        core.platform.sendDatagram(link.node, kind, core.runtime.output);
+    }
+}

@@ -1,0 +1,98 @@
+package io.gridshed.agent;
+
+import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.DurableState;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+
+/** The part of an agent that does not depend on the transport. */
+final class DeviceCore {
+    final AgentRuntime runtime;
+    final DeviceCredentials credentials;
+    final DevicePlatform platform;
+    final ShadowStateMachine shadow;
+    final IntervalMeter meter;
+    final ReadingUploader uploader;
+    private final long bootMillis;
+    private NodeList nodeList;
+
+    DeviceCore(AgentRuntime runtime, DeviceCredentials credentials, DevicePlatform platform, long nowMillis) {
+        this.runtime = runtime;
+        this.credentials = credentials;
+        this.platform = platform;
+        this.shadow = new ShadowStateMachine(platform);
+        this.meter = new IntervalMeter(platform, runtime.settings.readingIntervalSeconds(), nowMillis);
+        this.uploader = new ReadingUploader(platform);
+        this.bootMillis = nowMillis;
+        this.nodeList = credentials.bootstrapNodes();
+    }
+
+    /** Precedes everything else that happens at {@code nowMillis}. */
+    void advanceTime(long nowMillis) {
+        meter.advanceTime(nowMillis, shadow);
+        shadow.advanceTime(nowMillis);
+    }
+
+    NodeList getNodeList() {
+        return nodeList;
+    }
+
+    void setNodeList(NodeList nodeList) {
+        this.nodeList = runtime.internNodeList(nodeList);
+    }
+
+    /** Returns to the bootstrap nodes once every learned node has failed twice: they may all have been replaced. */
+    void recordNodeFailures(int consecutiveFailureCount) {
+        if (consecutiveFailureCount >= 2 * nodeList.getNodes().size()) {
+            nodeList = credentials.bootstrapNodes();
+        }
+    }
+
+    DeviceStatus readStatus(long nowMillis) {
+        DurableState durable = shadow.getDurableState();
+        return new DeviceStatus(
+                durable.sequenceNumber(),
+                shadow.isCurtailing(),
+                durable.isOptedOut(),
+                durable.optOutCounter(),
+                platform.readEnergyJoules(nowMillis),
+                nowMillis - bootMillis,
+                platform.readPowerWatts(nowMillis));
+    }
+
+    SyncRequest createSyncRequest(boolean isPrimary, int roundTripMillis, int probeDelayMillis, long nowMillis) {
+        return new SyncRequest(
+                readStatus(nowMillis),
+                isPrimary,
+                roundTripMillis,
+                platform.getBufferedReadingCount(),
+                nodeList.getVersion(),
+                probeDelayMillis);
+    }
+
+    /** Returns whether the device must pull its state. */
+    boolean applyPush(Command command, long nowMillis) {
+        return shadow.applyCommand(command, nowMillis) == ShadowStateMachine.Outcome.DISCARDED_AS_LATE;
+    }
+
+    /** Returns whether the device must sync again at once, to confirm a new state or to pull a timely one. */
+    boolean applySyncReply(SyncReply.Current reply, long requestSentMillis, long nowMillis) {
+        meter.synchronizeClock(reply.regionTimeMillis(), requestSentMillis, nowMillis);
+        meter.advanceTime(nowMillis, shadow);
+        shadow.synchronizeClock(reply.regionTimeMillis(), requestSentMillis, nowMillis);
+        ShadowStateMachine.Outcome outcome = shadow.applyCommand(reply.command(), nowMillis);
+        shadow.advanceTime(nowMillis);
+        if (reply.nodeList() != null) {
+            setNodeList(reply.nodeList());
+        }
+        if (outcome == ShadowStateMachine.Outcome.DISCARDED_AS_LATE) {
+            return true;
+        }
+        platform.onSyncCompleted(nowMillis);
+        return outcome == ShadowStateMachine.Outcome.APPLIED;
+    }
+}

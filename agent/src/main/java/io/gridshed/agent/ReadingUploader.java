@@ -1,0 +1,99 @@
+package io.gridshed.agent;
+
+import io.gridshed.agent.platform.ReadingBuffer;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadReply;
+
+/**
+ * Drains the reading buffer over any transport, one chunk at a time. A sync reply starts the uploads, so they are as
+ * evenly spread over the fleet as keepalives are.
+ */
+final class ReadingUploader {
+    /** How the uploader reaches the device's primary node. */
+    interface Channel {
+        void sendUpload(ReadingChunk chunk, boolean isBacklog, long nowMillis);
+
+        /** Asks for a sync, whose reply renews the credit. */
+        void requestSync(long nowMillis);
+    }
+
+    /** An upload waits for a commit, and is not urgent, so its timeout is longer than a sync's. */
+    private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
+
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private final ReadingBuffer buffer;
+    private long deadlineMillis = Long.MAX_VALUE;
+    private long pendingStartMillis;
+    private int attemptCount;
+    private int creditReadingCount;
+
+    ReadingUploader(ReadingBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    long getNextDeadlineMillis() {
+        return deadlineMillis;
+    }
+
+    boolean hasPendingUpload() {
+        return attemptCount > 0;
+    }
+
+    /** Takes the credit of a sync reply. */
+    void grantCredit(UploadCredit credit, long nowMillis) {
+        creditReadingCount = credit.readingCount();
+        if (hasPendingUpload()) {
+            return;
+        }
+        int bufferedCount = buffer.getBufferedReadingCount();
+        if (bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT) {
+            deadlineMillis = credit.equals(UploadCredit.NONE) ? Long.MAX_VALUE : nowMillis + credit.delayMillis();
+        } else {
+            deadlineMillis = bufferedCount == 0 ? Long.MAX_VALUE : nowMillis;
+        }
+    }
+
+    void receiveReply(UploadReply reply, long nowMillis) {
+        if (!hasPendingUpload() || reply.firstIntervalStartMillis() != pendingStartMillis) {
+            return;
+        }
+        suspendUploads();
+        if (reply.storedCount() > 0) {
+            buffer.removeReadings(pendingStartMillis, reply.storedCount());
+            grantCredit(reply.uploadCredit(), nowMillis);
+        } else if (reply.uploadCredit().delayMillis() > 0) {
+            creditReadingCount = reply.uploadCredit().readingCount();
+            deadlineMillis = nowMillis + reply.uploadCredit().delayMillis();
+        }
+    }
+
+    /** Stops until the next sync reply. Credit is valid only at the node that granted it. */
+    void suspendUploads() {
+        attemptCount = 0;
+        creditReadingCount = 0;
+        deadlineMillis = Long.MAX_VALUE;
+    }
+
+    void advanceTime(long nowMillis, Channel channel) {
+        if (nowMillis < deadlineMillis) {
+            return;
+        }
+        int bufferedCount = buffer.getBufferedReadingCount();
+        boolean isBacklog = bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT;
+        if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT) {
+            suspendUploads();
+        } else if (isBacklog && creditReadingCount == 0) {
+            suspendUploads();
+            channel.requestSync(nowMillis);
+        } else {
+            ReadingChunk chunk =
+                    buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
+            pendingStartMillis = chunk.getFirstIntervalStartMillis();
+            deadlineMillis = nowMillis + (INITIAL_TIMEOUT_MILLIS << attemptCount);
+            attemptCount++;
+            channel.sendUpload(chunk, isBacklog, nowMillis);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.gridshed.agent;
+
+/** The retransmission timeout of RFC 6298. Every retransmission is a new request, so no sample is ambiguous. */
+final class RoundTripEstimator {
+    private static final int INITIAL_TIMEOUT_MILLIS = 600;
+    private static final int MIN_TIMEOUT_MILLIS = 300;
+    private static final int MAX_TIMEOUT_MILLIS = 5_000;
+
+    private int smoothedMillis;
+    private int variationMillis;
+
+    void addSample(long roundTripMillis) {
+        int sampleMillis = Math.clamp(roundTripMillis, 1, MAX_TIMEOUT_MILLIS);
+        if (smoothedMillis == 0) {
+            smoothedMillis = sampleMillis;
+            variationMillis = sampleMillis / 2;
+        } else {
+            variationMillis = (3 * variationMillis + Math.abs(smoothedMillis - sampleMillis)) / 4;
+            smoothedMillis = (7 * smoothedMillis + sampleMillis + 4) / 8;
+        }
+    }
+
+    /** Returns 0 before the first sample. */
+    int getSmoothedMillis() {
+        return smoothedMillis;
+    }
+
+    int getTimeoutMillis() {
+        return smoothedMillis == 0
+                ? INITIAL_TIMEOUT_MILLIS
+                : Math.clamp(smoothedMillis + 4L * variationMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    }
+}

@@ -1,0 +1,12 @@
+package io.gridshed.agent.platform;
+
+import io.gridshed.protocol.message.DesiredState;
+
+/** Notifications for logs and displays. */
+public interface AgentListener {
+    /** A state newer than every earlier one is now durable. The appliance has not been told yet. */
+    default void onStateApplied(long nowMillis, DesiredState state) {}
+
+    /** A sync reply has been processed, and the device holds its region's current state. */
+    default void onSyncCompleted(long nowMillis) {}
+}

@@ -1,0 +1,10 @@
+package io.gridshed.agent.platform;
+
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.wire.ByteWriter;
+
+/** The device's UDP socket. */
+public interface DatagramOutput {
+    /** Sends to {@link MessageKind#selectUdpPort}, or drops. {@code datagram} is valid only during the call. */
+    void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram);
+}

@@ -1,0 +1,57 @@
+package io.gridshed.agent.platform;
+
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import java.util.ArrayDeque;
+
+/** A reading buffer for simulated devices. It outlives an agent, but not the process. When full, it drops the oldest. */
+public final class MemoryReadingBuffer implements ReadingBuffer {
+    private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+    private final int intervalSeconds;
+    private long recordedUntilMillis;
+
+    public MemoryReadingBuffer(int intervalSeconds) {
+        this.intervalSeconds = intervalSeconds;
+    }
+
+    @Override
+    public long getRecordedUntilMillis() {
+        return recordedUntilMillis;
+    }
+
+    @Override
+    public void appendReading(Reading reading) {
+        if (reading.intervalStartMillis() < recordedUntilMillis) {
+            throw new IllegalArgumentException("intervalStartMillis=" + reading.intervalStartMillis()
+                    + " is before recordedUntilMillis=" + recordedUntilMillis);
+        }
+        if (readings.size() >= Math.ceilDiv(MIN_CAPACITY_HOURS * 3600, intervalSeconds)) {
+            readings.removeFirst();
+        }
+        readings.addLast(reading);
+        recordedUntilMillis = reading.intervalStartMillis() + intervalSeconds * 1000L;
+    }
+
+    @Override
+    public int getBufferedReadingCount() {
+        return readings.size();
+    }
+
+    @Override
+    public ReadingChunk peekReadings(int maxReadingCount) {
+        var builder = new ReadingChunk.Builder(intervalSeconds);
+        for (Reading reading : readings) {
+            if (builder.getReadingCount() == maxReadingCount || !builder.tryAdd(reading)) {
+                break;
+            }
+        }
+        return builder.build();
+    }
+
+    @Override
+    public void removeReadings(long firstIntervalStartMillis, int readingCount) {
+        long endMillis = firstIntervalStartMillis + readingCount * 1000L * intervalSeconds;
+        readings.removeIf(reading ->
+                reading.intervalStartMillis() >= firstIntervalStartMillis && reading.intervalStartMillis() < endMillis);
+    }
+}

@@ -1,0 +1,25 @@
+package io.gridshed.agent.platform;
+
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+
+/** A durable queue of unacknowledged readings, oldest first, with room for at least {@link #MIN_CAPACITY_HOURS}. */
+public interface ReadingBuffer {
+    int MIN_CAPACITY_HOURS = 48;
+
+    /**
+     * Returns the end of the newest interval ever appended, acknowledged or not, or 0. The agent appends no earlier
+     * interval, so that none is used twice after a reboot or a clock correction.
+     */
+    long getRecordedUntilMillis();
+
+    void appendReading(Reading reading);
+
+    int getBufferedReadingCount();
+
+    /** Returns the oldest readings, from 1 to {@code maxReadingCount} of them. The buffer is not empty. */
+    ReadingChunk peekReadings(int maxReadingCount);
+
+    /** Deletes the readings of consecutive intervals that a node has acknowledged. */
+    void removeReadings(long firstIntervalStartMillis, int readingCount);
+}
