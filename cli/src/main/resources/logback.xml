@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="io.gridshed" level="${GRIDSHED_LOG_LEVEL:-INFO}"/>
+  <!-- Ratis warns with a stack trace for every unreachable peer; RaftLog reports what matters. -->
+  <logger name="org.apache.ratis" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${GRIDSHED_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="text"/>
   </root>

@@ -1,6 +1,7 @@
 package io.gridshed.cli;
 
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.common.ExitStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT,
-        subcommands = {})
+        subcommands = {ClusterCommand.class})
 public final class Main {
     private Main() {}
 

@@ -1,0 +1,81 @@
+package io.gridshed.api.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.format.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+    private static final ClusterConfig CONFIG =
+            new ClusterLayout(List.of("north"), ZoneId.of("America/Chicago"), 1, 1, 1, 300).createConfig(7400);
+
+    record ExampleSettings(int batchSize, String mode) {}
+
+    @TempDir
+    private Path dataDirectory;
+
+    @Test
+    void initializesOnceWithOwnerOnlySecrets() throws IOException {
+        var directory = ClusterDirectory.at(dataDirectory);
+
+        ClusterInitializer.initializeCluster(directory, CONFIG);
+
+        assertThat(directory.readConfig()).isEqualTo(CONFIG);
+        try (Stream<Path> files = Files.list(directory.getSecrets().directory())) {
+            assertThat(files)
+                    .isNotEmpty()
+                    .allSatisfy(file -> assertThat(Files.getPosixFilePermissions(file))
+                            .isEqualTo(PosixFilePermissions.fromString("rw-------")));
+        }
+        byte[] deviceSecret = directory.getSecrets().readDeviceSecret();
+        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory, CONFIG))
+                .hasMessageContaining("already exists");
+        assertThat(directory.getSecrets().readDeviceSecret()).isEqualTo(deviceSecret);
+    }
+
+    @Test
+    void mergesSettingsOverTheirDefaults() {
+        var defaults = new ExampleSettings(10, "fast");
+
+        assertThat(CONFIG.withSettings("gateway", Map.of("batch_size", 3))
+                        .getSettings("gateway", ExampleSettings.class, defaults))
+                .isEqualTo(new ExampleSettings(3, "fast"));
+        assertThatThrownBy(() -> CONFIG.withSettings("gateway", Map.of("size", 3))
+                        .getSettings("gateway", ExampleSettings.class, defaults))
+                .hasMessageContainingAll("settings.gateway", "unknown key 'size'", "batch_size");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            format_version: 1       | format_version: 2      | format_version=2 is not supported
+            reading_interval_s: 300 | reading_interval_s: 7  | reading_interval_s=7 must divide 3600
+            id: north-2             | id: north-1            | node north-1 is listed twice
+            site: north             | site: south            | site=south is not listed
+            base_port: 7400         | base_port: 65535       | base_port=65535
+            America/Chicago         | Mars/Olympus           | regions[0].time_zone
+            """)
+    void namesTheCauseOfAnInvalidFile(String original, String replacement, String expectedMessage) throws IOException {
+        var directory = ClusterDirectory.at(dataDirectory);
+        directory.writeConfig(CONFIG);
+        Files.writeString(
+                directory.configFile(), Files.readString(directory.configFile()).replace(original, replacement));
+
+        assertThatThrownBy(directory::readConfig)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("cluster.yaml", expectedMessage);
+    }
+}

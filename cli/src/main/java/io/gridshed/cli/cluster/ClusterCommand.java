@@ -1,0 +1,10 @@
+package io.gridshed.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** The {@code cluster} command group. */
+@Command(
+        name = "cluster",
+        description = "Create a cluster, and start, inspect or stop its processes on this machine.",
+        subcommands = {InitCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class})
+public final class ClusterCommand {}

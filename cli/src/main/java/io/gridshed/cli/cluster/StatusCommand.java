@@ -1,0 +1,90 @@
+package io.gridshed.cli.cluster;
+
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.NodeInfo;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Show every node's state. Exits with 1 unless all are ready.")
+final class StatusCommand implements Callable<Integer> {
+    private static final String READY = "ready";
+    private static final String ROW_FORMAT = "%-14s %-12s %-10s %-8s %s%n";
+
+    /** {@code processId} is known only for a node that was started on this machine by {@code cluster up}. */
+    record NodeStatus(
+            String nodeId,
+            String site,
+            String state,
+            @Nullable String role,
+            @Nullable Long processId,
+            URI address) {}
+
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private DataDirectoryOption dataDirectory;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean isJson;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterConfig config = directory.readConfig();
+        var processes = new NodeProcesses(directory, config.nodes().size());
+        List<NodeStatus> statuses;
+        try (var monitor = new ClusterMonitor(directory, config)) {
+            Map<String, NodeInfo> answers = monitor.getNodes(config.getNodeIds());
+            statuses = config.nodes().stream()
+                    .map(node -> createStatus(node, answers.get(node.id()), processes))
+                    .toList();
+        }
+        PrintWriter output = command.commandLine().getOut();
+        if (isJson) {
+            output.println(Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(statuses));
+        } else {
+            output.printf(ROW_FORMAT, "NODE", "STATE", "ROLE", "PID", "ADDRESS");
+            for (NodeStatus node : statuses) {
+                output.printf(
+                        ROW_FORMAT,
+                        node.nodeId(),
+                        node.state(),
+                        Objects.toString(node.role(), "-"),
+                        Objects.toString(node.processId(), "-"),
+                        node.address());
+            }
+        }
+        return statuses.stream().allMatch(node -> node.state().equals(READY)) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    private static NodeStatus createStatus(NodeConfig node, @Nullable NodeInfo answer, NodeProcesses processes) {
+        Long processId =
+                processes.findProcess(node.id()).map(ProcessHandle::pid).orElse(null);
+        if (answer == null) {
+            return new NodeStatus(node.id(), node.site(), "unreachable", null, processId, node.getOperatorUri());
+        }
+        String role =
+                ClusterMonitor.getSiteLog(answer).isLeader() ? "leader" : node.isVoter() ? "follower" : "non_voter";
+        String state = answer.isReady() ? READY : "not_ready";
+        return new NodeStatus(node.id(), node.site(), state, role, processId, node.getOperatorUri());
+    }
+}

@@ -1,0 +1,69 @@
+package io.gridshed.cli.cluster;
+
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "up",
+        description = {
+            "Start every node that is not running, in the background, and wait until all are ready.",
+            "In a directory without a cluster, run 'cluster init' first, with the options below."
+        })
+final class UpCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private DataDirectoryOption dataDirectory;
+
+    @Mixin
+    private LayoutOptions layout;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter progress = command.commandLine().getErr();
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        if (!Files.exists(directory.configFile())) {
+            ClusterInitializer.initializeCluster(directory, layout.createConfig());
+            progress.println("Wrote " + directory.configFile());
+        }
+        ClusterConfig config = directory.readConfig();
+        var processes = new NodeProcesses(directory, config.nodes().size());
+        List<String> stoppedNodeIds = config.getNodeIds().stream()
+                .filter(id -> processes.findProcess(id).isEmpty())
+                .toList();
+        progress.println("Starting " + stoppedNodeIds.size() + " nodes");
+        try (var monitor = new ClusterMonitor(directory, config)) {
+            for (String nodeId : stoppedNodeIds) {
+                processes.startNode(nodeId, /* isSupervised= */ false, List.of());
+            }
+            monitor.waitUntilReady(processes, progress::println);
+        } catch (IOException e) {
+            processes.killNodes(stoppedNodeIds);
+            throw e;
+        }
+        printAccess(command.commandLine().getOut(), directory, config);
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void printAccess(PrintWriter output, ClusterDirectory directory, ClusterConfig config) {
+        output.println("Operator API:   "
+                + config.getSiteNodes(ClusterConfig.CENTER).getFirst().getOperatorUri());
+        output.println("CA certificate: " + directory.getSecrets().getAuthorityCertificateFile());
+        output.println("Token:          " + directory.getSecrets().getAdministratorTokenFile());
+    }
+}

@@ -1,0 +1,181 @@
+package io.gridshed.simulator.fault;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The server processes of a local cluster, and the faults that can be applied to them. Thread-safe. */
+public final class FaultyCluster implements AutoCloseable {
+    private final ClusterDirectory directory;
+    private final ClusterConfig config;
+    private final NodeProcesses processes;
+    private final @Nullable ServerNetwork network;
+    private final ServerClocks clocks;
+    private final Set<String> pausedNodeIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> unpoweredNodeIds = ConcurrentHashMap.newKeySet();
+    private boolean isClosed;
+
+    /** @param network null if the nodes dial each other directly, which rules out link faults and power cuts */
+    public FaultyCluster(ClusterDirectory directory, ClusterConfig config, @Nullable ServerNetwork network)
+            throws IOException {
+        this.directory = directory;
+        this.config = config;
+        this.network = network;
+        processes = new NodeProcesses(directory, config.nodes().size());
+        clocks = new ServerClocks(directory.resolve("clocks"));
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    public NodeProcesses getProcesses() {
+        return processes;
+    }
+
+    public ServerClocks getClocks() {
+        return clocks;
+    }
+
+    public ServerNetwork getNetwork() {
+        if (network == null) {
+            throw new IllegalStateException("The cluster was started without a ServerNetwork");
+        }
+        return network;
+    }
+
+    public Set<String> getPausedNodeIds() {
+        return Set.copyOf(pausedNodeIds);
+    }
+
+    public Set<String> getUnpoweredNodeIds() {
+        return Set.copyOf(unpoweredNodeIds);
+    }
+
+    public synchronized void startNode(String nodeId) throws IOException {
+        if (isClosed) {
+            throw new IOException("Cannot start node=" + nodeId + ": the cluster is stopping");
+        }
+        List<String> options = new ArrayList<>(List.of(clocks.getJavaOption(nodeId)));
+        if (network != null) {
+            network.restorePower(nodeId);
+            options.add(network.getJavaOption(nodeId));
+        }
+        processes.startNode(nodeId, /* isSupervised= */ true, options);
+        unpoweredNodeIds.remove(nodeId);
+    }
+
+    /** Kills the nodes silently. Their unsynced writes survive, because the machine's page cache does. */
+    public void cutPower(Collection<String> nodeIds) {
+        unpoweredNodeIds.addAll(nodeIds);
+        nodeIds.forEach(getNetwork()::cutPower);
+        processes.killNodes(nodeIds);
+        pausedNodeIds.removeAll(nodeIds);
+    }
+
+    public void pauseNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
+        pausedNodeIds.addAll(nodeIds);
+        sendSignal("STOP", nodeIds);
+    }
+
+    public void resumeNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
+        sendSignal("CONT", nodeIds);
+        pausedNodeIds.removeAll(nodeIds);
+    }
+
+    /** Copies every node's directory for {@link ServerStep.Disk#OLD}, with one node paused at a time. */
+    public void saveDisks() throws IOException, InterruptedException {
+        for (String nodeId : config.getNodeIds()) {
+            pauseNodes(List.of(nodeId));
+            copyDirectory(directory.getNodeDirectory(nodeId), getSavedDisk(nodeId));
+            resumeNodes(List.of(nodeId));
+        }
+    }
+
+    public void restartNodes(Collection<String> nodeIds, ServerStep.Disk disk) throws IOException {
+        cutPower(nodeIds);
+        for (String nodeId : nodeIds) {
+            Path nodeDirectory = directory.getNodeDirectory(nodeId);
+            if (disk != ServerStep.Disk.INTACT) {
+                MoreFiles.deleteDirectoryContents(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            if (disk == ServerStep.Disk.OLD) {
+                copyDirectory(getSavedDisk(nodeId), nodeDirectory);
+            }
+            startNode(nodeId);
+        }
+    }
+
+    /** Heals every link, resumes every paused node, and starts every node that is not running. */
+    public void endFaults() throws IOException, InterruptedException {
+        if (network != null) {
+            network.healLinks();
+        }
+        resumeNodes(getPausedNodeIds());
+        for (String nodeId : config.getNodeIds()) {
+            if (processes.findProcess(nodeId).isEmpty()) {
+                startNode(nodeId);
+            }
+        }
+    }
+
+    /** Returns the nodes whose process has ended although no fault ended it. */
+    public List<String> findCrashedNodeIds() {
+        return config.getNodeIds().stream()
+                .filter(id -> processes.findProcess(id).isEmpty() && !unpoweredNodeIds.contains(id))
+                .toList();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        isClosed = true;
+        processes.killNodes(config.getNodeIds());
+        if (network != null) {
+            network.close();
+        }
+    }
+
+    private Path getSavedDisk(String nodeId) {
+        return directory.resolve("old-disks").resolve(nodeId);
+    }
+
+    private void sendSignal(String signal, Collection<String> nodeIds) throws IOException, InterruptedException {
+        List<String> processIds = nodeIds.stream()
+                .flatMap(id -> processes.findProcess(id).stream())
+                .map(process -> Long.toString(process.pid()))
+                .toList();
+        if (processIds.isEmpty()) {
+            return;
+        }
+        // The JDK sends only SIGTERM and SIGKILL. The shell's kill needs no package beyond the shell.
+        String command = "kill -" + signal + " " + String.join(" ", processIds);
+        if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
+            throw new IOException("'" + command + "' failed");
+        }
+    }
+
+    private static void copyDirectory(Path source, Path destination) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Path copy = destination.resolve(source.relativize(path));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(copy);
+                } else {
+                    Files.copy(path, copy);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.gridshed.simulator.fault;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.NodePort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * Carries all traffic between the nodes of a local cluster, with delay and partitions, and without root.
+ *
+ * <p>Each node gets its own hosts file, in which every other node's name resolves to a loopback address reserved for
+ * the dialing node. A proxy there knows the source from the address and the destination from the port. This needs the
+ * whole of 127.0.0.0/8 on the loopback interface, as on Linux.
+ */
+public final class ServerNetwork implements AutoCloseable {
+    private static final String HOST_SUFFIX = ".gridshed.test";
+
+    private final Path hostsDirectory;
+    /** Links by source and destination node. */
+    private final Table<String, String, ServerLink> links = HashBasedTable.create();
+
+    private final List<ServerSocket> listeners = new ArrayList<>();
+    private final Map<ProxiedConnection, Set<String>> nodeIdsByConnection = new ConcurrentHashMap<>();
+
+    private ServerNetwork(Path hostsDirectory) {
+        this.hostsDirectory = hostsDirectory;
+    }
+
+    /** Returns {@code config} with a host name per node, as {@link #start} requires. */
+    public static ClusterConfig assignHostNames(ClusterConfig config) {
+        return config.withNodes(config.nodes().stream()
+                .map(node -> new NodeConfig(
+                        node.id(),
+                        node.site(),
+                        node.role(),
+                        node.id() + HOST_SUFFIX,
+                        node.bindHost(),
+                        node.publicHost(),
+                        node.basePort()))
+                .toList());
+    }
+
+    /** Starts the proxies. {@code roundTripBySites} gives the round-trip time between two sites, or within one. */
+    public static ServerNetwork start(
+            ClusterConfig config, Path hostsDirectory, BiFunction<String, String, Duration> roundTripBySites)
+            throws IOException {
+        var network = new ServerNetwork(Files.createDirectories(hostsDirectory));
+        for (NodeConfig source : config.nodes()) {
+            for (NodeConfig destination : config.nodes()) {
+                Duration roundTrip = roundTripBySites.apply(source.site(), destination.site());
+                network.links.put(source.id(), destination.id(), new ServerLink(roundTrip.toNanos() / 2));
+            }
+        }
+        for (int index = 0; index < config.nodes().size(); index++) {
+            InetAddress proxyAddress = InetAddress.getByAddress(new byte[] {127, 1, (byte) index, 1});
+            network.startProxies(config, config.nodes().get(index), proxyAddress);
+        }
+        return network;
+    }
+
+    /** Returns the JVM option that routes a node's connections through this network. */
+    public String getJavaOption(String nodeId) {
+        return "-Djdk.net.hosts.file=" + hostsDirectory.resolve(nodeId);
+    }
+
+    /** Blocks or opens the direction from {@code sourceId} to {@code destinationId}. */
+    public void setPartitioned(String sourceId, String destinationId, boolean isPartitioned) {
+        getLink(sourceId, destinationId).setBlocked(ServerLink.Blocker.PARTITION, isPartitioned);
+    }
+
+    public void healLinks() {
+        links.values().forEach(link -> link.setBlocked(ServerLink.Blocker.PARTITION, false));
+    }
+
+    /** Silences a node: its peers get neither data nor a reset. */
+    public void cutPower(String nodeId) {
+        setPowerCut(nodeId, true);
+    }
+
+    /** Resets the connections of the node's previous process, and lets new ones through. */
+    public void restorePower(String nodeId) {
+        nodeIdsByConnection.forEach((connection, nodeIds) -> {
+            if (nodeIds.contains(nodeId)) {
+                connection.close();
+            }
+        });
+        setPowerCut(nodeId, false);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ServerSocket listener : listeners) {
+            listener.close();
+        }
+        nodeIdsByConnection.keySet().forEach(ProxiedConnection::close);
+    }
+
+    private void setPowerCut(String nodeId, boolean isCut) {
+        links.row(nodeId).values().forEach(link -> link.setBlocked(ServerLink.Blocker.SOURCE_POWER, isCut));
+        links.column(nodeId).values().forEach(link -> link.setBlocked(ServerLink.Blocker.DESTINATION_POWER, isCut));
+    }
+
+    private ServerLink getLink(String sourceId, String destinationId) {
+        return Objects.requireNonNull(links.get(sourceId, destinationId));
+    }
+
+    private void startProxies(ClusterConfig config, NodeConfig source, InetAddress proxyAddress) throws IOException {
+        List<String> hostsLines = new ArrayList<>();
+        hostsLines.add(ClusterLayout.LOOPBACK_ADDRESS + " localhost " + source.host() + " "
+                + InetAddress.getLocalHost().getHostName());
+        for (NodeConfig destination : config.nodes()) {
+            if (destination.equals(source)) {
+                continue;
+            }
+            hostsLines.add(proxyAddress.getHostAddress() + " " + destination.host());
+            startProxy(source, destination, proxyAddress, NodePort.RPC);
+            if (destination.site().equals(source.site())) {
+                startProxy(source, destination, proxyAddress, NodePort.CONTROL_LOG);
+                startProxy(source, destination, proxyAddress, NodePort.READINGS_LOG);
+            }
+        }
+        Files.write(hostsDirectory.resolve(source.id()), hostsLines);
+    }
+
+    private void startProxy(NodeConfig source, NodeConfig destination, InetAddress proxyAddress, NodePort port)
+            throws IOException {
+        var listener = new ServerSocket(destination.getPort(port), 0, proxyAddress);
+        listeners.add(listener);
+        InetSocketAddress serverAddress = destination.getBindAddress(port);
+        Thread.ofVirtual().name("link-listener").start(() -> {
+            try {
+                while (true) {
+                    var connection = new ProxiedConnection(listener.accept(), nodeIdsByConnection::remove);
+                    nodeIdsByConnection.put(connection, Set.of(source.id(), destination.id()));
+                    connection.start(
+                            serverAddress,
+                            getLink(source.id(), destination.id()),
+                            getLink(destination.id(), source.id()));
+                }
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,47 @@
+package io.gridshed.simulator.fault;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import io.gridshed.api.config.ClusterConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code servers}, {@code from} or {@code to} argument of a step. A node must match every filter that is set.
+ *
+ * @param site {@code center} or a region; {@code region} is a synonym
+ * @param role the node's role in its site's control log when the step runs
+ * @param node a node identifier, such as {@code north-2}
+ * @param subsetOf the {@code save_as} name of an earlier step
+ */
+public record ServerSelector(
+        @Nullable String region,
+        @Nullable String site,
+        Role role,
+        @Nullable String node,
+        @Nullable String subsetOf) {
+    public enum Role {
+        LEADER,
+        /** One follower of each site. */
+        FOLLOWER,
+        ALL
+    }
+
+    public ServerSelector {
+        checkArgument(region == null || site == null, "region=%s and site=%s exclude each other", region, site);
+        site = site == null ? region : site;
+        region = null;
+        role = requireNonNullElse(role, Role.ALL);
+    }
+
+    /** Selects the center, all nodes, or the nodes that an earlier step saved as {@code name}. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static ServerSelector ofName(String name) {
+        return switch (name) {
+            case ClusterConfig.CENTER -> new ServerSelector(null, name, Role.ALL, null, null);
+            case "all" -> new ServerSelector(null, null, Role.ALL, null, null);
+            default -> new ServerSelector(null, null, Role.ALL, null, name);
+        };
+    }
+}

@@ -1,0 +1,210 @@
+package io.gridshed.simulator.fault;
+
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.cluster.Polling;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.http.NodeInfo;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.history.ServerFaultRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Performs the server steps of a timeline on a local cluster, and records them in the history. Thread-safe. */
+public final class ServerStepRunner {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
+    private final FaultyCluster cluster;
+    private final ClusterConfig config;
+    private final ClusterMonitor monitor;
+    private final HistoryWriter history;
+    private final Consumer<String> progressListener;
+    private final Map<String, List<String>> nodeIdsBySavedName = new ConcurrentHashMap<>();
+
+    public ServerStepRunner(
+            FaultyCluster cluster, ClusterMonitor monitor, HistoryWriter history, Consumer<String> progressListener) {
+        this.cluster = cluster;
+        this.config = cluster.getConfig();
+        this.monitor = monitor;
+        this.history = history;
+        this.progressListener = progressListener;
+    }
+
+    /** Runs {@code startedCallback} once a step with a duration has taken effect. */
+    public void runStep(ServerStep step, @Nullable String saveAs, Runnable startedCallback)
+            throws IOException, InterruptedException {
+        List<String> nodeIds = selectNodeIds(step.getSelectors().getFirst());
+        if (saveAs != null) {
+            nodeIdsBySavedName.put(saveAs, nodeIds);
+        }
+        switch (step) {
+            case ServerStep.OnServers onServers -> runOnServers(onServers, nodeIds);
+            case ServerStep.OnLinks onLinks ->
+                runOnLinks(
+                        onLinks, new Links(nodeIds, selectNodeIds(onLinks.to()), onLinks.direction()), startedCallback);
+        }
+    }
+
+    private record Links(List<String> sourceIds, List<String> destinationIds, ServerStep.Direction direction) {}
+
+    private void runOnServers(ServerStep.OnServers step, List<String> nodeIds)
+            throws IOException, InterruptedException {
+        long startedMicros = ReferenceClock.getMicros();
+        switch (step) {
+            case ServerStep.CutPower _ -> {
+                cluster.cutPower(nodeIds);
+                recordFault(startedMicros, ServerStep.CUT_POWER, nodeIds, List.of(), null);
+            }
+            case ServerStep.Pause _ -> {
+                cluster.pauseNodes(nodeIds);
+                recordFault(startedMicros, ServerStep.PAUSE, nodeIds, List.of(), null);
+            }
+            case ServerStep.Resume _ -> {
+                cluster.resumeNodes(nodeIds);
+                recordFault(startedMicros, ServerStep.RESUME, nodeIds, List.of(), null);
+            }
+            case ServerStep.Restart restart -> {
+                cluster.restartNodes(nodeIds, restart.disk());
+                recordFault(startedMicros, ServerStep.RESTART, nodeIds, List.of(), getKey(restart.disk()));
+            }
+            case ServerStep.StepClock(var _, double offsetSeconds) -> {
+                nodeIds.forEach(id -> cluster.getClocks().stepClock(id, Math.round(offsetSeconds * 1000)));
+                recordFault(startedMicros, ServerStep.STEP_CLOCK, nodeIds, List.of(), Double.toString(offsetSeconds));
+            }
+        }
+    }
+
+    private void runOnLinks(ServerStep.OnLinks step, Links links, Runnable startedCallback)
+            throws InterruptedException {
+        switch (step) {
+            case ServerStep.HealLink _ -> setPartitioned(links, false);
+            case ServerStep.PartitionLink partition -> {
+                setPartitioned(links, true);
+                startedCallback.run();
+                if (partition.durationSeconds() > 0) {
+                    sleepSeconds(partition.durationSeconds());
+                    setPartitioned(links, false);
+                }
+            }
+            case ServerStep.FlapLink flap -> {
+                double periodSeconds = flap.downSeconds() + flap.upSeconds();
+                for (double remaining = flap.durationSeconds(); remaining > 0; remaining -= periodSeconds) {
+                    setPartitioned(links, true);
+                    startedCallback.run();
+                    sleepSeconds(Math.min(flap.downSeconds(), remaining));
+                    setPartitioned(links, false);
+                    sleepSeconds(Math.min(flap.upSeconds(), remaining - flap.downSeconds()));
+                }
+            }
+        }
+    }
+
+    private void setPartitioned(Links links, boolean isPartitioned) {
+        long startedMicros = ReferenceClock.getMicros();
+        for (String sourceId : links.sourceIds()) {
+            for (String destinationId : links.destinationIds()) {
+                cluster.getNetwork().setPartitioned(sourceId, destinationId, isPartitioned);
+                if (links.direction() == ServerStep.Direction.BOTH) {
+                    cluster.getNetwork().setPartitioned(destinationId, sourceId, isPartitioned);
+                }
+            }
+        }
+        recordFault(
+                startedMicros,
+                isPartitioned ? ServerStep.PARTITION_LINK : ServerStep.HEAL_LINK,
+                links.sourceIds(),
+                links.destinationIds(),
+                getKey(links.direction()));
+    }
+
+    private List<String> selectNodeIds(ServerSelector selector) {
+        List<String> savedNodeIds = selector.subsetOf() == null
+                ? config.getNodeIds()
+                : Objects.requireNonNull(nodeIdsBySavedName.get(selector.subsetOf()));
+        List<String> selected = new ArrayList<>();
+        for (String site : selector.site() == null ? config.getSiteNames() : List.of(selector.site())) {
+            List<String> matching = config.getSiteNodes(site).stream()
+                    .map(NodeConfig::id)
+                    .filter(savedNodeIds::contains)
+                    .filter(id -> selector.node() == null || id.equals(selector.node()))
+                    .toList();
+            if (selector.role() == ServerSelector.Role.ALL || matching.isEmpty()) {
+                selected.addAll(matching);
+                continue;
+            }
+            // A site without a leader has no node in that role; the step then skips it, and the history shows that.
+            Optional<String> leaderId = waitForLeader(site);
+            boolean isLeaderExpected = selector.role() == ServerSelector.Role.LEADER;
+            matching.stream()
+                    .filter(id -> leaderId.equals(Optional.of(id)) == isLeaderExpected && isRunning(id))
+                    .findFirst()
+                    .ifPresent(selected::add);
+        }
+        return selected;
+    }
+
+    private Optional<String> waitForLeader(String site) {
+        List<String> leaderIds = new ArrayList<>();
+        Polling.waitUntil(ELECTION_TIMEOUT, () -> {
+            List<String> runningNodeIds = config.getVoters(site).stream()
+                    .map(NodeConfig::id)
+                    .filter(this::isRunning)
+                    .toList();
+            monitor.getNodes(runningNodeIds).values().stream()
+                    .filter(node -> ClusterMonitor.getSiteLog(node).isLeader())
+                    .max(Comparator.comparingLong(
+                            node -> ClusterMonitor.getSiteLog(node).term()))
+                    .map(NodeInfo::nodeId)
+                    .ifPresent(leaderIds::add);
+            return !leaderIds.isEmpty();
+        });
+        return leaderIds.stream().findFirst();
+    }
+
+    private boolean isRunning(String nodeId) {
+        return !cluster.getPausedNodeIds().contains(nodeId)
+                && !cluster.getUnpoweredNodeIds().contains(nodeId);
+    }
+
+    private void recordFault(
+            long startedMicros, String action, List<String> nodeIds, List<String> peerIds, @Nullable String detail) {
+        history.appendRecord(
+                HistoryFile.SERVER_FAULTS,
+                new ServerFaultRecord(
+                        startedMicros,
+                        ReferenceClock.getMicros(),
+                        action,
+                        describeServers(nodeIds),
+                        describeServers(peerIds),
+                        detail));
+        progressListener.accept(action + " " + nodeIds + (peerIds.isEmpty() ? "" : " to " + peerIds)
+                + (detail == null ? "" : " " + detail));
+    }
+
+    private List<ServerFaultRecord.Server> describeServers(List<String> nodeIds) {
+        return nodeIds.stream()
+                .map(id -> new ServerFaultRecord.Server(id, config.getNode(id).site()))
+                .toList();
+    }
+
+    private static String getKey(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void sleepSeconds(double seconds) throws InterruptedException {
+        TimeUnit.MICROSECONDS.sleep(Math.round(seconds * 1e6));
+    }
+}

@@ -1,0 +1,204 @@
+package io.gridshed.simulator.scenario;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.random.RandomStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws ordinary timeline steps from a seed. Each site has its own sequence of faults, as does the fleet, so faults in
+ * different sites overlap. Only one fixed node of each site ever loses its disk, which is the limit of what a site of
+ * three voters survives.
+ */
+final class RandomFaultSchedule {
+    private static final double MIN_DURATION_SECONDS = 1;
+    private static final double MAX_DURATION_SECONDS = 15;
+
+    private final Scenario scenario;
+    private final RandomFaults faults;
+    private final RandomGenerator random;
+    private final List<ObjectNode> steps = new ArrayList<>();
+
+    /** Adds the steps of one fault that lasts from {@code startSeconds} to {@code endSeconds}. */
+    private interface FaultSource {
+        void addFault(double startSeconds, double endSeconds);
+    }
+
+    private RandomFaultSchedule(Scenario scenario, RandomFaults faults) {
+        this.scenario = scenario;
+        this.faults = faults;
+        random = new RandomStream(scenario.seed(), 0, "random-faults");
+    }
+
+    static List<ObjectNode> drawSteps(Scenario scenario, RandomFaults faults) {
+        var schedule = new RandomFaultSchedule(scenario, faults);
+        schedule.addSiteFaults(ClusterConfig.CENTER, scenario.cluster().centerNodes());
+        scenario.getRegions()
+                .forEach(region ->
+                        schedule.addSiteFaults(region, scenario.cluster().nodesPerRegion()));
+        schedule.addSequence(schedule::addFleetFault);
+        schedule.steps.sort(Comparator.comparingDouble(step -> step.path("at_s").asDouble()));
+        return schedule.steps;
+    }
+
+    private void addSequence(FaultSource source) {
+        double timeSeconds = faults.startSeconds();
+        while (true) {
+            double startSeconds = timeSeconds + faults.meanGapSeconds() * random.nextDouble(0.5, 1.5);
+            timeSeconds = startSeconds + random.nextDouble(MIN_DURATION_SECONDS, MAX_DURATION_SECONDS);
+            if (timeSeconds > faults.endSeconds()) {
+                return;
+            }
+            source.addFault(roundToMillis(startSeconds), roundToMillis(timeSeconds));
+        }
+    }
+
+    private void addSiteFaults(String site, int voterCount) {
+        String diskFaultNodeId = site + "-" + random.nextInt(1, voterCount + 1);
+        addSequence((startSeconds, endSeconds) -> addSiteFault(site, diskFaultNodeId, startSeconds, endSeconds));
+    }
+
+    private void addSiteFault(String site, String diskFaultNodeId, double startSeconds, double endSeconds) {
+        Map<String, String> wholeSite = Map.of("site", site);
+        Map<String, String> oneNode = Map.of("site", site, "role", choose("leader", "leader", "follower"));
+        Map<String, String> otherSite = Map.of(
+                "site", site.equals(ClusterConfig.CENTER) ? choose(scenario.getRegions()) : ClusterConfig.CENTER);
+        String name = "fault-" + steps.size();
+        String direction = choose("both", "one_way");
+        double durationSeconds = roundToMillis(endSeconds - startSeconds);
+        switch (random.nextInt(9)) {
+            case 0, 1 -> addOutage(name, startSeconds, endSeconds, choose(oneNode, oneNode, wholeSite), "intact");
+            case 2 ->
+                addOutage(name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), choose("empty", "old"));
+            case 3 -> {
+                addStep(startSeconds, ServerStep.PAUSE, Map.of("servers", oneNode, "save_as", name));
+                addStep(endSeconds, ServerStep.RESUME, Map.of("servers", name));
+            }
+            case 4, 5, 6 -> {
+                List<Map<String, String>> sides = choose(List.of(
+                        List.of(oneNode, wholeSite), List.of(wholeSite, oneNode), List.of(wholeSite, otherSite)));
+                addStep(
+                        startSeconds,
+                        ServerStep.PARTITION_LINK,
+                        Map.of(
+                                "from",
+                                sides.getFirst(),
+                                "to",
+                                sides.getLast(),
+                                "direction",
+                                direction,
+                                "duration_s",
+                                durationSeconds));
+            }
+            case 7 ->
+                addStep(
+                        startSeconds,
+                        "flap_link",
+                        Map.of(
+                                "from",
+                                oneNode,
+                                "to",
+                                wholeSite,
+                                "up_s",
+                                1,
+                                "down_s",
+                                1,
+                                "duration_s",
+                                durationSeconds));
+            default -> {
+                int offsetSeconds = choose(-3600, -5, 2, 30, 3600);
+                addStep(
+                        startSeconds,
+                        ServerStep.STEP_CLOCK,
+                        Map.of("servers", oneNode, "offset_s", offsetSeconds, "save_as", name));
+                addStep(endSeconds, ServerStep.STEP_CLOCK, Map.of("servers", name, "offset_s", -offsetSeconds));
+            }
+        }
+    }
+
+    private void addOutage(String name, double startSeconds, double endSeconds, Object servers, String disk) {
+        addStep(startSeconds, ServerStep.CUT_POWER, Map.of("servers", servers, "save_as", name));
+        addStep(endSeconds, ServerStep.RESTART, Map.of("servers", name, "disk", disk));
+    }
+
+    private void addFleetFault(double startSeconds, double endSeconds) {
+        String region = choose(scenario.getRegions());
+        Map<String, Object> manyDevices = Map.of("region", region, "fraction", choose(0.02, 0.1, 0.3));
+        Map<String, Object> fewDevices = Map.of("region", region, "fraction", 0.005);
+        String name = "fault-" + steps.size();
+        double durationSeconds = roundToMillis(endSeconds - startSeconds);
+        switch (random.nextInt(8)) {
+            case 0, 1 ->
+                addStep(
+                        startSeconds,
+                        choose("disconnect_devices", "reboot_devices"),
+                        Map.of(
+                                "devices",
+                                manyDevices,
+                                "mode",
+                                choose("silent", "reset"),
+                                "downtime_s",
+                                durationSeconds));
+            case 2 -> {
+                addStep(
+                        startSeconds,
+                        "hold_messages",
+                        Map.of(
+                                "devices",
+                                manyDevices,
+                                "direction",
+                                choose(DeviceStep.Direction.values()),
+                                "mode",
+                                choose(DeviceStep.HoldMode.values()),
+                                "save_as",
+                                name));
+                addStep(
+                        endSeconds,
+                        "release_messages",
+                        Map.of("messages", name, "order", choose(DeviceStep.ReleaseOrder.values())));
+            }
+            case 3 ->
+                addStep(startSeconds, "step_clock", Map.of("devices", manyDevices, "offset_s", choose(-7200, 7200)));
+            case 4 ->
+                addStep(
+                        startSeconds,
+                        "inject_reading_faults",
+                        Map.of(
+                                "devices", fewDevices,
+                                "fault", choose(DeviceStep.ReadingFault.values()),
+                                "duration_s", durationSeconds));
+            case 5 -> addStep(startSeconds, "opt_out_locally", Map.of("devices", fewDevices, "spread_s", 1));
+            case 6 -> addStep(startSeconds, "set_exemption", Map.of("devices", fewDevices));
+            default ->
+                addStep(
+                        startSeconds,
+                        "move_devices",
+                        Map.of("devices", fewDevices, "destination_region", choose(scenario.getRegions())));
+        }
+    }
+
+    private void addStep(double atSeconds, String action, Map<String, Object> arguments) {
+        ObjectNode step = Mappers.JSON.createObjectNode().put("at_s", atSeconds).put("action", action);
+        steps.add(step.setAll(Mappers.JSON.<ObjectNode>valueToTree(arguments)));
+    }
+
+    @SafeVarargs
+    private <T> T choose(T... options) {
+        return options[random.nextInt(options.length)];
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+
+    private static double roundToMillis(double seconds) {
+        return Math.round(seconds * 1000) / 1000.0;
+    }
+}

@@ -1,0 +1,87 @@
+package io.gridshed.simulator.scenario;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.simulator.fleet.settings.SettingChecks.checkPresent;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.simulator.appliance.BehaviorSettings;
+import io.gridshed.simulator.fleet.settings.ClockSettings;
+import io.gridshed.simulator.fleet.settings.FleetDefinition;
+import io.gridshed.simulator.fleet.settings.FleetSettings;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.TelemetrySettings;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a scenario file. {@link ScenarioFiles} reads one. */
+public record Scenario(
+        String name,
+        @JsonProperty("duration_s") double durationSeconds,
+        long seed,
+        int deviceCount,
+        int feederCount,
+        ClusterShape cluster,
+        FleetSettings fleet,
+        TelemetrySettings telemetry,
+        NetworkSettings network,
+        ClockSettings clocks,
+        BehaviorSettings behavior,
+        @Nullable RandomFaults randomFaults,
+        List<Step> timeline) {
+
+    /**
+     * The scenario key {@code cluster}.
+     *
+     * @param settings the {@code settings} of the cluster's configuration file
+     */
+    public record ClusterShape(
+            int nodesPerRegion, int centerNodes, int nonVotersPerRegion, Map<String, JsonNode> settings) {
+        private static final int DEFAULT_VOTER_COUNT = 3;
+        private static final int MAX_NODE_COUNT = 15;
+        static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, Map.of());
+
+        public ClusterShape {
+            nodesPerRegion = nodesPerRegion == 0 ? DEFAULT_VOTER_COUNT : nodesPerRegion;
+            centerNodes = centerNodes == 0 ? DEFAULT_VOTER_COUNT : centerNodes;
+            checkNodeCount("nodes_per_region", nodesPerRegion);
+            checkNodeCount("center_nodes", centerNodes);
+            checkNodeCount("non_voters_per_region", nonVotersPerRegion);
+            settings = requireNonNullElse(settings, Map.of());
+        }
+
+        private static void checkNodeCount(String key, int count) {
+            checkArgument(
+                    count >= 0 && count <= MAX_NODE_COUNT,
+                    "%s=%s must be between 0 and %s",
+                    key,
+                    count,
+                    MAX_NODE_COUNT);
+        }
+    }
+
+    public Scenario {
+        checkPresent("name", name);
+        checkPresent("fleet", fleet);
+        checkArgument(durationSeconds > 0, "duration_s=%s must be positive", durationSeconds);
+        cluster = requireNonNullElse(cluster, ClusterShape.DEFAULT);
+        telemetry = requireNonNullElse(telemetry, TelemetrySettings.DEFAULT);
+        network = requireNonNullElse(network, NetworkSettings.DEFAULT);
+        clocks = requireNonNullElse(clocks, ClockSettings.DEFAULT);
+        behavior = requireNonNullElse(behavior, BehaviorSettings.DEFAULT);
+        timeline = List.copyOf(requireNonNullElse(timeline, List.of()));
+        var _ = new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
+        TimelineValidator.checkSteps(
+                timeline, durationSeconds, fleet.regionFractions().keySet());
+    }
+
+    public FleetDefinition getFleetDefinition() {
+        return new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
+    }
+
+    public List<String> getRegions() {
+        return List.copyOf(fleet.regionFractions().keySet());
+    }
+}
