@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public interface ControlPlane {
     RegionState getState();
 
-    /** Returns region time, which never decreases. It means nothing while {@link #isClockValid} is false. */
+    /** Returns region time, which only slews while the clock is valid. It means nothing while {@link #isClockValid} is false. */
     long getRegionTimeMillis();
 
     /** Returns whether region time is set and agrees with the cell's majority. Serve no device while it is false. */

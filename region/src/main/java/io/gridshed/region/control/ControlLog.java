@@ -1,0 +1,235 @@
+package io.gridshed.region.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EntryFragment;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jctools.queues.MpscArrayQueue;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that one node appends to its region's control log, and when it may acknowledge it.
+ *
+ * <p>The class has no thread and no socket of its own, so a simulation can run it. Its owner calls
+ * {@link #runMaintenance} periodically from one thread. Any thread may call the other methods, and none blocks.
+ */
+public final class ControlLog implements ControlPlane {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlLog.class);
+    private static final int FRAGMENT_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 1024;
+    private static final int MAX_QUEUED_OPT_OUT_COUNT = 1 << 17;
+
+    private record LocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {}
+
+    private final ReplicatedLog log;
+    private final RegionStateMachine state;
+    private final RegionClock clock;
+    private final EffectTracker effects;
+    private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
+    private CompletableFuture<?> optOutAppend = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> timeAppend = CompletableFuture.completedFuture(null);
+
+    /** @param log drives {@code state} through a {@link ControlStateMachine} */
+    public ControlLog(
+            ReplicatedLog log,
+            RegionStateMachine state,
+            RegionClock clock,
+            DeviceObservations observations,
+            TimeSource timeSource) {
+        this.log = log;
+        this.state = state;
+        this.clock = clock;
+        effects = new EffectTracker(state, observations, timeSource);
+    }
+
+    @Override
+    public RegionStateMachine getState() {
+        return state;
+    }
+
+    @Override
+    public long getRegionTimeMillis() {
+        return clock.getTimeMillis();
+    }
+
+    @Override
+    public boolean isClockValid() {
+        return clock.isValid(state.getLoggedTimeMillis());
+    }
+
+    @Override
+    public boolean isLeader() {
+        return log.getStatus().isLeader();
+    }
+
+    @Override
+    public CompletableFuture<Void> startReadBarrier() {
+        return log.readBarrier().thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+        return appendEntry(entry -> entry.setRound(round));
+    }
+
+    @Override
+    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+        if (isUncommitted(deviceIndex, counter)) {
+            optOuts.offer(new LocalOptOut(deviceIndex, counter, isOptedOut));
+        }
+    }
+
+    /** Names the cell {@code cellId}, unless it already has a name. */
+    public CompletableFuture<ControlResult> initializeCell(String cellId) {
+        return appendEntry(entry -> entry.setInitializeCellId(cellId));
+    }
+
+    /** Commits the center's state of an event, and completes when it is in effect. */
+    public CompletableFuture<ControlResult> deliverEvent(EventSpec spec) {
+        CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setEventSpec(spec));
+        return spec.getIsCancelled() ? awaitEffect(commit, RoaringBitmap::new) : commit;
+    }
+
+    /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
+    public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
+        CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setRegistryChange(change));
+        return switch (change.getChangeCase()) {
+            case ADD_RESTRICTION -> awaitEffect(commit, () -> findRestrictedDevices(change.getAddRestriction()));
+            case RELEASE_DEVICES ->
+                awaitEffect(commit, () -> findDevices(change.getReleaseDevices().getDeviceIdsList()));
+            default -> commit;
+        };
+    }
+
+    /** Commits an action of the region's own API, and completes when it is in effect. */
+    public CompletableFuture<ControlResult> applyLocalAction(LocalAction action) {
+        CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setLocalAction(action));
+        return action.hasRemoveRestrictions()
+                ? commit
+                : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));
+    }
+
+    /** Completes acknowledgements, commits queued opt-outs and, on the leader, commits whatever time has made due. */
+    public void runMaintenance() {
+        effects.completeDueWaits();
+        if (!isClockValid()) {
+            return;
+        }
+        if (optOutAppend.isDone() && !optOuts.isEmpty()) {
+            optOutAppend = logFailure("opt-outs", appendQueuedOptOuts());
+        }
+        boolean isInDoubt = clock.isElapsedTimeInDoubt();
+        if (timeAppend.isDone() && (isInDoubt || (isLeader() && state.isWorkDue(getRegionTimeMillis())))) {
+            var advance = AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(isInDoubt);
+            timeAppend = logFailure(
+                    "a time advance",
+                    appendEntry(entry -> entry.setAdvanceTime(advance)).thenRun(clock::clearDoubt));
+        }
+    }
+
+    private CompletableFuture<?> appendQueuedOptOuts() {
+        LocalOptOutEntry.Builder batch = LocalOptOutEntry.newBuilder();
+        optOuts.drain(
+                optOut -> {
+                    if (isUncommitted(optOut.deviceIndex(), optOut.counter())) {
+                        batch.addDeviceIndexes(optOut.deviceIndex())
+                                .addCounters(optOut.counter())
+                                .addIsOptedOut(optOut.isOptedOut());
+                    }
+                },
+                MAX_QUEUED_OPT_OUT_COUNT);
+        return batch.getDeviceIndexesCount() == 0
+                ? CompletableFuture.completedFuture(null)
+                : appendEntry(entry -> entry.setLocalOptOuts(batch));
+    }
+
+    private boolean isUncommitted(int deviceIndex, int counter) {
+        return Integer.compareUnsigned(counter, state.getRegistry().getOptOutCounter(deviceIndex)) > 0
+                && state.getRegistry().isOwned(deviceIndex);
+    }
+
+    private CompletableFuture<ControlResult> awaitEffect(
+            CompletableFuture<ControlResult> commit, Supplier<RoaringBitmap> findDevices) {
+        return commit.thenCompose(result -> result.getRejection() == Rejection.REJECTION_NONE
+                ? effects.awaitEffect(findDevices.get()).thenApply(_ -> result)
+                : CompletableFuture.completedFuture(result));
+    }
+
+    private RoaringBitmap findRestrictedDevices(Restriction restriction) {
+        return state.findRestrictedDevices(restriction.getRestrictionId()).orElseGet(RoaringBitmap::new);
+    }
+
+    private RoaringBitmap findDevices(List<String> deviceIds) {
+        return RoaringBitmap.bitmapOfUnordered(deviceIds.stream()
+                .mapToInt(state.getRegistry()::findDeviceIndex)
+                .filter(deviceIndex -> deviceIndex != DeviceIdTable.NOT_FOUND)
+                .toArray());
+    }
+
+    private CompletableFuture<ControlResult> appendEntry(Consumer<ControlEntry.Builder> setContent) {
+        // Logged time never decreases, so one entry from a clock that is far ahead would end every event.
+        if (!isClockValid()) {
+            return CompletableFuture.failedFuture(
+                    new LogUnavailableException("This node's region time does not yet agree with its cell"));
+        }
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(getRegionTimeMillis());
+        setContent.accept(entry);
+        byte[] bytes = entry.build().toByteArray();
+        return bytes.length <= ReplicatedLog.MAX_ENTRY_BYTES
+                ? log.append(bytes).thenApply(ControlLog::parseResult)
+                : appendFragments(bytes, UUID.randomUUID().toString(), 0);
+    }
+
+    private CompletableFuture<ControlResult> appendFragments(byte[] bytes, String entryId, int fragmentIndex) {
+        int fragmentCount = Math.ceilDiv(bytes.length, FRAGMENT_BYTES);
+        int offset = fragmentIndex * FRAGMENT_BYTES;
+        var fragment = EntryFragment.newBuilder()
+                .setEntryId(entryId)
+                .setFragmentIndex(fragmentIndex)
+                .setFragmentCount(fragmentCount)
+                .setContent(ByteString.copyFrom(bytes, offset, Math.min(FRAGMENT_BYTES, bytes.length - offset)));
+        return appendEntry(entry -> entry.setFragment(fragment))
+                .thenCompose(
+                        result -> fragmentIndex + 1 < fragmentCount && result.getRejection() == Rejection.REJECTION_NONE
+                                ? appendFragments(bytes, entryId, fragmentIndex + 1)
+                                : CompletableFuture.completedFuture(result));
+    }
+
+    private static ControlResult parseResult(AppliedEntry applied) {
+        try {
+            return ControlResult.parseFrom(applied.result());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("The result at index=" + applied.index() + " is malformed", exception);
+        }
+    }
+
+    /** Devices repeat their opt-outs and due work stays due, so a failed append needs no other handling. */
+    private static CompletableFuture<?> logFailure(String description, CompletableFuture<?> append) {
+        return append.exceptionally(failure -> {
+            LOGGER.info("Could not commit {}: {}", description, failure.getMessage());
+            return null;
+        });
+    }
+}

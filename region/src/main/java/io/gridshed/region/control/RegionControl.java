@@ -1,0 +1,164 @@
+package io.gridshed.region.control;
+
+import io.gridshed.api.node.FatalErrors;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.raft.RaftLog;
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs one node's replica of the control log, with its region clock, periodic work and services. */
+public final class RegionControl implements ControlPlane, AutoCloseable {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(50);
+
+    private final ReplicatedLog log;
+    private final RegionStateMachine state;
+    private final ControlLog control;
+    private final ClockSynchronizer synchronizer;
+    private final StatusReader statusReader;
+    private final List<Thread> threads;
+    private volatile boolean isClosed;
+
+    private RegionControl(
+            NodeContext context, ReplicatedLog log, RegionStateMachine state, DeviceObservations observations) {
+        this.log = log;
+        this.state = state;
+        int voterCount = context.config().getVoters(context.node().site()).size();
+        var clock =
+                new RegionClock(context.timeSource(), voterCount, context.node().isVoter());
+        control = new ControlLog(log, state, clock, observations, context.timeSource());
+        synchronizer = new ClockSynchronizer(context, clock, log, state);
+        statusReader = new StatusReader(context.node().id(), control, observations);
+        threads = List.of(
+                createThread("control-clock", synchronizer::synchronizeClock),
+                createThread("control-maintenance", () -> {
+                    control.runMaintenance();
+                    return MAINTENANCE_INTERVAL;
+                }));
+    }
+
+    /**
+     * Opens the control log, and returns without waiting for other nodes. The clock becomes valid only after the node
+     * serves {@link #createServices}.
+     */
+    public static RegionControl start(NodeContext context, DeviceObservations observations) throws IOException {
+        var state = new RegionStateMachine();
+        ReplicatedLog log = RaftLog.start(context.getLogOptions(LogKind.CONTROL), new ControlStateMachine(state));
+        var regionControl = new RegionControl(context, log, state, observations);
+        regionControl.registerMetrics(context);
+        regionControl.threads.forEach(Thread::start);
+        return regionControl;
+    }
+
+    /** Returns the services for the node's RPC server. */
+    public List<BindableService> createServices(CapacityQuoter quoter) {
+        return List.of(new RegionControlRpcService(control, statusReader, quoter), synchronizer);
+    }
+
+    /** Returns the log, for its status and membership. */
+    public ReplicatedLog getLog() {
+        return log;
+    }
+
+    public boolean isTokenRevoked(String tokenId) {
+        return state.isTokenRevoked(tokenId);
+    }
+
+    @Override
+    public RegionState getState() {
+        return state;
+    }
+
+    @Override
+    public long getRegionTimeMillis() {
+        return control.getRegionTimeMillis();
+    }
+
+    @Override
+    public boolean isClockValid() {
+        return control.isClockValid();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return control.isLeader();
+    }
+
+    @Override
+    public CompletableFuture<Void> startReadBarrier() {
+        return control.startReadBarrier();
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+        return control.appendRound(round);
+    }
+
+    @Override
+    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+        control.submitLocalOptOut(deviceIndex, counter, isOptedOut);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        threads.forEach(Thread::interrupt);
+        log.close();
+    }
+
+    private void registerMetrics(NodeContext context) {
+        MeterRegistry metrics = context.metrics();
+        registerGauge(metrics, "epoch", "The region's ownership epoch", state::getEpoch);
+        registerGauge(metrics, "clock.valid", "1 if region time agrees with the cell", () -> isClockValid() ? 1 : 0);
+        registerGauge(
+                metrics,
+                "clock.offset.seconds",
+                "Region time minus this host's wall clock",
+                () -> (getRegionTimeMillis() - context.timeSource().getEpochMillis()) / 1e3);
+        registerGauge(
+                metrics,
+                "running.events",
+                "Events that accept rounds",
+                () -> state.getEvents().stream().filter(RegionEvent::isRunning).count());
+        registerGauge(
+                metrics,
+                "assigned.devices",
+                "Devices assigned to an event",
+                () -> state.getEvents().stream()
+                        .mapToLong(event -> event.assignedDevices().getCardinality())
+                        .sum());
+    }
+
+    private static void registerGauge(MeterRegistry metrics, String name, String description, Supplier<Number> value) {
+        Gauge.builder("gridshed.region." + name, value).description(description).register(metrics);
+    }
+
+    /** Creates a thread that repeats {@code step}, which returns the delay until its next call. */
+    private Thread createThread(String name, Supplier<Duration> step) {
+        return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
+            try {
+                while (!isClosed) {
+                    Thread.sleep(step.get());
+                }
+            } catch (InterruptedException | RuntimeException | Error failure) {
+                // Without this thread, leases would lapse or the clock would go unchecked.
+                if (!isClosed) {
+                    FatalErrors.haltProcess(failure);
+                }
+            }
+        });
+    }
+}

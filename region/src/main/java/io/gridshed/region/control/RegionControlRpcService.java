@@ -1,0 +1,185 @@
+package io.gridshed.region.control;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.api.region.proto.DeliverEventResponse;
+import io.gridshed.api.region.proto.GetDeviceStatusRequest;
+import io.gridshed.api.region.proto.GetEventStatusRequest;
+import io.gridshed.api.region.proto.GetRegionStatusRequest;
+import io.gridshed.api.region.proto.GetRoundDevicesRequest;
+import io.gridshed.api.region.proto.ListLocalActionsRequest;
+import io.gridshed.api.region.proto.ListLocalActionsResponse;
+import io.gridshed.api.region.proto.RegionControlServiceGrpc;
+import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.api.region.proto.RegionEventStatus;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.region.proto.RoundDevices;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The RPC service that the center calls. Each call blocks its own virtual thread. */
+final class RegionControlRpcService extends RegionControlServiceGrpc.RegionControlServiceImplBase {
+    private static final int DEVICE_IDS_PER_MESSAGE = 20_000;
+
+    /** A record can hold a request body of 4 MB, and a response may have 64 MB. */
+    private static final int AUDIT_RECORDS_PER_PAGE = 12;
+
+    private final ControlLog control;
+    private final RegionStateMachine state;
+    private final StatusReader statusReader;
+    private final CapacityQuoter quoter;
+
+    RegionControlRpcService(ControlLog control, StatusReader statusReader, CapacityQuoter quoter) {
+        this.control = control;
+        this.state = control.getState();
+        this.statusReader = statusReader;
+        this.quoter = quoter;
+    }
+
+    @Override
+    public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
+        sendResponse(observer, () -> {
+            awaitCurrentState();
+            if (state.getHeader().getCellId().isEmpty()) {
+                control.initializeCell(UUID.randomUUID().toString()).join();
+            }
+            return statusReader.getRegionStatus();
+        });
+    }
+
+    @Override
+    public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
+        sendResponse(observer, () -> {
+            awaitCurrentState();
+            if (!state.isDispatchEnabled()) {
+                throw createError(Status.FAILED_PRECONDITION, "The cell has no epoch, or is being rebuilt");
+            }
+            return quoter.quoteCapacity(spec);
+        });
+    }
+
+    @Override
+    public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
+        sendResponse(observer, () -> {
+            DeliverEventResponse.Builder response = DeliverEventResponse.newBuilder()
+                    .setResult(control.deliverEvent(spec).join());
+            state.findEvent(spec.getEventId())
+                    .ifPresent(
+                            event -> response.setAppliedRevision(event.getSpec().getRevision())
+                                    .setIsCancelledLocally(event.isCancelledLocally())
+                                    .setPhase(event.getPhase()));
+            return response.build();
+        });
+    }
+
+    @Override
+    public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
+        sendResponse(observer, () -> control.applyRegistryChange(change).join());
+    }
+
+    @Override
+    public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
+        sendResponse(
+                observer,
+                () -> statusReader.getEventStatus(readEvent(request.getEventId()), request.getAfterRoundNumber()));
+    }
+
+    @Override
+    public void getRoundDevices(GetRoundDevicesRequest request, StreamObserver<RoundDevices> observer) {
+        completeCall(observer, () -> {
+            RegionEvent event = readEvent(request.getEventId());
+            if (request.getRoundNumber() < 1 || request.getRoundNumber() > event.getRoundNumber()) {
+                throw createError(
+                        Status.NOT_FOUND,
+                        "event_id=" + request.getEventId() + " has no round_number=" + request.getRoundNumber());
+            }
+            AssignmentChange change =
+                    event.rounds().get(request.getRoundNumber() - 1).change();
+            for (List<String> deviceIds : partitionDeviceIds(change.addedDevices())) {
+                observer.onNext(RoundDevices.newBuilder()
+                        .addAllAddedDeviceIds(deviceIds)
+                        .build());
+            }
+            for (List<String> deviceIds : partitionDeviceIds(change.releasedDevices())) {
+                observer.onNext(RoundDevices.newBuilder()
+                        .addAllReleasedDeviceIds(deviceIds)
+                        .build());
+            }
+        });
+    }
+
+    @Override
+    public void getDeviceStatus(GetDeviceStatusRequest request, StreamObserver<RegionDeviceStatus> observer) {
+        sendResponse(observer, () -> {
+            awaitCurrentState();
+            return statusReader
+                    .findDeviceStatus(request.getDeviceId())
+                    .orElseThrow(() -> createError(Status.NOT_FOUND, "Unknown device_id=" + request.getDeviceId()));
+        });
+    }
+
+    @Override
+    public void listLocalActions(ListLocalActionsRequest request, StreamObserver<ListLocalActionsResponse> observer) {
+        sendResponse(observer, () -> {
+            awaitCurrentState();
+            return ListLocalActionsResponse.newBuilder()
+                    .setCellId(state.getHeader().getCellId())
+                    .addAllRecords(state.getAuditRecords(request.getAfterSequence(), AUDIT_RECORDS_PER_PAGE))
+                    .build();
+        });
+    }
+
+    private void awaitCurrentState() {
+        control.startReadBarrier().join();
+        if (!control.isClockValid()) {
+            throw createError(Status.UNAVAILABLE, "This node's region time does not yet agree with its cell");
+        }
+    }
+
+    private RegionEvent readEvent(String eventId) {
+        awaitCurrentState();
+        return state.findEvent(eventId).orElseThrow(() -> createError(Status.NOT_FOUND, "Unknown event_id=" + eventId));
+    }
+
+    private Iterable<List<String>> partitionDeviceIds(RoaringBitmap devices) {
+        return Iterables.partition(
+                Iterables.transform(devices, state.getRegistry()::getDeviceId), DEVICE_IDS_PER_MESSAGE);
+    }
+
+    private static <T> void sendResponse(StreamObserver<T> observer, Supplier<T> handler) {
+        completeCall(observer, () -> observer.onNext(handler.get()));
+    }
+
+    private static void completeCall(StreamObserver<?> observer, Runnable handler) {
+        try {
+            handler.run();
+            observer.onCompleted();
+        } catch (StatusRuntimeException exception) {
+            observer.onError(exception);
+        } catch (CompletionException exception) {
+            Throwable cause = exception.getCause();
+            if (!(cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException)) {
+                throw exception;
+            }
+            observer.onError(createError(Status.UNAVAILABLE, String.valueOf(cause.getMessage())));
+        }
+    }
+
+    private static StatusRuntimeException createError(Status status, String description) {
+        return status.withDescription(description).asRuntimeException();
+    }
+}

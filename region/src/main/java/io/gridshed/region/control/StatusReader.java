@@ -1,0 +1,189 @@
+package io.gridshed.region.control;
+
+import io.gridshed.api.region.proto.DeviceCommand;
+import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.api.region.proto.RegionEventStatus;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.region.proto.RoundStatus;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.EventRound;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.protocol.message.DesiredState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Describes the region, an event or a device from committed state and observations. Callers take a barrier first. */
+final class StatusReader {
+    private static final Duration ONLINE_TIMEOUT = Duration.ofSeconds(90);
+
+    private final String nodeId;
+    private final ControlLog control;
+    private final RegionStateMachine state;
+    private final DeviceObservations observations;
+
+    StatusReader(String nodeId, ControlLog control, DeviceObservations observations) {
+        this.nodeId = nodeId;
+        this.control = control;
+        this.state = control.getState();
+        this.observations = observations;
+    }
+
+    RegionStatus getRegionStatus() {
+        RegionHeader header = state.getHeader();
+        long nowMillis = control.getRegionTimeMillis();
+        long onlineSinceMillis = nowMillis - ONLINE_TIMEOUT.toMillis();
+        RoaringBitmap owned = state.findOwnedDevices();
+        return RegionStatus.newBuilder()
+                .setCellId(header.getCellId())
+                .setEpoch(header.getEpoch())
+                .setIsRebuilding(header.getIsRebuilding())
+                .setLastCenterSequence(header.getLastCenterSequence())
+                .setLastLocalActionSequence(state.getLastAuditSequence())
+                .setAppliedIndex(header.getAppliedIndex())
+                .setRegionTimeMillis(nowMillis)
+                .setNodeId(nodeId)
+                .setIsLeader(control.isLeader())
+                .setDeviceCount(owned.getCardinality())
+                .setOnlineCount(
+                        countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis))
+                .setExemptCount(state.getExemptDevices().getCardinality())
+                .setOptedOutCount(state.findOptedOutDevices("").getCardinality())
+                .addAllUnfinishedEventIds(state.getEvents().stream()
+                        .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                        .map(RegionEvent::getEventId)
+                        .toList())
+                .build();
+    }
+
+    RegionEventStatus getEventStatus(RegionEvent event, int afterRoundNumber) {
+        RoaringBitmap assigned = event.assignedDevices();
+        RoaringBitmap unconfirmedReleases = findUnconfirmedReleases(event);
+        RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
+                .setSpec(event.getSpec())
+                .setPhase(event.getPhase())
+                .setIsCancelledLocally(event.isCancelledLocally())
+                .setCancelMillis(event.getCancelMillis())
+                .setSelectedCount(event.selectedDevices().getCardinality())
+                .setAssignedCount(assigned.getCardinality())
+                .setConfirmedCount(countDevices(assigned, this::isConfirmed))
+                .setCurtailedCount(countDevices(RoaringBitmap.or(assigned, unconfirmedReleases), this::isCurtailed))
+                .setOptedOutCount(RoaringBitmap.andCardinality(
+                        event.selectedDevices(), state.findOptedOutDevices(event.getEventId())))
+                .setUnconfirmedReleaseCount(unconfirmedReleases.getCardinality())
+                .setRegionTimeMillis(control.getRegionTimeMillis());
+        if (!event.rounds().isEmpty()) {
+            status.setLastRound(describeRound(event.rounds().getLast()));
+        }
+        event.rounds().stream()
+                .skip(Integer.toUnsignedLong(afterRoundNumber))
+                .forEach(round -> status.addRounds(describeRound(round)));
+        return status.build();
+    }
+
+    Optional<RegionDeviceStatus> findDeviceStatus(String deviceId) {
+        DeviceRegistry registry = state.getRegistry();
+        int deviceIndex = registry.findDeviceIndex(deviceId);
+        if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+            return Optional.empty();
+        }
+        DesiredState desired = state.getShadows().getDesiredState(deviceIndex);
+        RegionDeviceStatus.Builder status = RegionDeviceStatus.newBuilder()
+                .setDevice(registry.getDeviceRecord(deviceIndex))
+                .setIsOwned(registry.isOwned(deviceIndex))
+                .setDestinationRegion(registry.getDestinationRegion(deviceIndex))
+                .setEpoch(desired.sequenceNumber().epoch())
+                .setIndex(desired.sequenceNumber().index())
+                .setIsCurtailment(desired.isCurtailment())
+                .setEventId(desired.eventId())
+                .setExpiresAtMillis(desired.expiresAtMillis())
+                .setIsConfirmed(isConfirmed(deviceIndex))
+                .setLastHeardMillis(observations.getLastHeardMillis(deviceIndex))
+                .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
+                .addAllRestrictions(state.findRestrictions(deviceIndex))
+                .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
+                .addAllCommands(findCommands(deviceIndex));
+        long measurement = observations.getMeasurement(deviceIndex);
+        if (measurement != PowerMeasurement.UNKNOWN) {
+            status.setPowerWatts(PowerMeasurement.getPowerWatts(measurement));
+        }
+        return Optional.of(status.build());
+    }
+
+    private List<DeviceCommand> findCommands(int deviceIndex) {
+        List<DeviceCommand> commands = new ArrayList<>();
+        for (RegionEvent event : state.getEvents()) {
+            if (!event.selectedDevices().contains(deviceIndex)) {
+                continue;
+            }
+            for (AssignmentChange change : event.changes()) {
+                boolean isAdded = change.addedDevices().contains(deviceIndex);
+                if (isAdded || change.releasedDevices().contains(deviceIndex)) {
+                    commands.add(DeviceCommand.newBuilder()
+                            .setEpoch(change.epoch())
+                            .setIndex(change.logIndex())
+                            .setTimeMillis(change.timeMillis())
+                            .setEventId(event.getEventId())
+                            .setIsCurtailment(isAdded)
+                            .setCause(change.cause())
+                            .build());
+                }
+            }
+        }
+        // A displacement leaves one event and joins another at the same index.
+        commands.sort(Comparator.comparingLong(DeviceCommand::getIndex).thenComparing(DeviceCommand::getIsCurtailment));
+        return commands;
+    }
+
+    private RoaringBitmap findUnconfirmedReleases(RegionEvent event) {
+        var unconfirmed = new RoaringBitmap();
+        for (AssignmentChange change : event.changes()) {
+            change.releasedDevices().forEach((int deviceIndex) -> {
+                if (observations.getConfirmedIndex(deviceIndex) < change.logIndex()) {
+                    unconfirmed.add(deviceIndex);
+                }
+            });
+        }
+        unconfirmed.andNot(event.assignedDevices());
+        return unconfirmed;
+    }
+
+    private boolean isConfirmed(int deviceIndex) {
+        return observations.getConfirmedIndex(deviceIndex) >= state.getShadows().getCommandIndex(deviceIndex);
+    }
+
+    private boolean isCurtailed(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
+    }
+
+    private static int countDevices(RoaringBitmap devices, IntPredicate filter) {
+        return Bitmaps.filterBitmap(devices, filter).getCardinality();
+    }
+
+    private static RoundStatus describeRound(EventRound round) {
+        return RoundStatus.newBuilder()
+                .setRoundNumber(round.roundNumber())
+                .setEventRevision(round.eventRevision())
+                .setEpoch(round.change().epoch())
+                .setLogIndex(round.change().logIndex())
+                .setTimeMillis(round.change().timeMillis())
+                .setAddedCount(round.change().addedDevices().getCardinality())
+                .setReleasedCount(round.change().releasedDevices().getCardinality())
+                .setAssignedCount(round.assignedCount())
+                .setMeasurement(round.measurement())
+                .build();
+    }
+}
