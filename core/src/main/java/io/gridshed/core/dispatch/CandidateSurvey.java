@@ -64,6 +64,7 @@ record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
         private final int[] deviceCounts = new int[DeviceType.ALL.size() * CELLS_PER_TYPE];
         private final int[] uncurtailedCounts = new int[deviceCounts.length];
         private final long[] controllableWatts = new long[deviceCounts.length];
+        private final long[] totalRatedWatts = new long[deviceCounts.length];
 
         /** The cell index plus 1, or 0 for a device that is no candidate. */
         private final short[] cellCodes;
@@ -89,6 +90,7 @@ record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
                     + getSizeLevel(ratedWatts);
             cellCodes[deviceIndex] = (short) (cell + 1);
             deviceCounts[cell]++;
+            totalRatedWatts[cell] += ratedWatts;
             if (!isHeld) {
                 uncurtailedCounts[cell]++;
                 controllableWatts[cell] += DeviceReports.getControllableWatts(
@@ -111,14 +113,12 @@ record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
                             usageClasses.get(usageClass), cell -> cell % SIZE_LEVEL_COUNT, SMALL_SIZE_FRACTION);
                     for (int sizeClass = 0; sizeClass < sizeClasses.size(); sizeClass++) {
                         int[] cells = sizeClasses.get(sizeClass);
-                        double totalWatts = IntStream.of(cells)
-                                .mapToDouble(cell -> (double) controllableWatts[cell])
-                                .sum();
                         design.addStrata(StratumDesign.newBuilder()
                                 .setDeviceType(type.name())
                                 .setIsRecentlyUsed(usageClass > 0)
                                 .setIsLargeSizeClass(sizeClass > 0)
-                                .setControllableWatts(totalWatts / Math.max(1, sumCells(uncurtailedCounts, cells))));
+                                .setRatedWatts(getMean(totalRatedWatts, deviceCounts, cells))
+                                .setControllableWatts(getMean(controllableWatts, uncurtailedCounts, cells)));
                         for (int cell : cells) {
                             stratumCodes[cell + 1] = (byte) design.getStrataCount();
                         }
@@ -161,6 +161,11 @@ record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
                 }
             }
             return parts.isEmpty() && totalCount > 0 ? List.of(cells) : parts;
+        }
+
+        private static double getMean(long[] totals, int[] counts, int[] cells) {
+            return (double) IntStream.of(cells).mapToLong(cell -> totals[cell]).sum()
+                    / Math.max(1, sumCells(counts, cells));
         }
 
         private static int sumCells(int[] counts, int[] cells) {

@@ -11,7 +11,7 @@ import java.time.Duration;
  *
  * @param roundInterval time between rounds of one event
  * @param presenceTimeout a device whose last report is older is neither selected nor measured
- * @param minimumOnTime a round does not release a device that has been curtailed for less
+ * @param minimumOnTime a round does not release a device that has been curtailed for less, unless the target fell
  * @param minimumOffTime a round does not add a device that the event released more recently
  * @param previewInterval length of one "hour" of a preview; shorter only when appliances are simulated faster
  * @param setpointOffsetCelsius how far thermostats move their setpoint
@@ -29,15 +29,16 @@ public record DispatchSettings(
         int chargingLimitWatts) {
     private static final Duration DEFAULT_ROUND_INTERVAL = Duration.ofSeconds(10);
     private static final Duration DEFAULT_PRESENCE_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration DEFAULT_MINIMUM_TIME = Duration.ofMinutes(5);
+    private static final Duration DEFAULT_MINIMUM_ON_TIME = Duration.ofMinutes(2);
+    private static final Duration DEFAULT_MINIMUM_OFF_TIME = Duration.ofMinutes(5);
     private static final Duration DEFAULT_PREVIEW_INTERVAL = Duration.ofHours(1);
     private static final double DEFAULT_SETPOINT_OFFSET_CELSIUS = 2;
 
     public static final DispatchSettings DEFAULT = new DispatchSettings(
             DEFAULT_ROUND_INTERVAL,
             DEFAULT_PRESENCE_TIMEOUT,
-            DEFAULT_MINIMUM_TIME,
-            DEFAULT_MINIMUM_TIME,
+            DEFAULT_MINIMUM_ON_TIME,
+            DEFAULT_MINIMUM_OFF_TIME,
             DEFAULT_PREVIEW_INTERVAL,
             DEFAULT_SETPOINT_OFFSET_CELSIUS,
             0,
@@ -47,8 +48,9 @@ public record DispatchSettings(
         roundInterval = requirePositive("round_interval", requireNonNullElse(roundInterval, DEFAULT_ROUND_INTERVAL));
         presenceTimeout =
                 requirePositive("presence_timeout", requireNonNullElse(presenceTimeout, DEFAULT_PRESENCE_TIMEOUT));
-        minimumOnTime = requirePositive("minimum_on_time", requireNonNullElse(minimumOnTime, DEFAULT_MINIMUM_TIME));
-        minimumOffTime = requirePositive("minimum_off_time", requireNonNullElse(minimumOffTime, DEFAULT_MINIMUM_TIME));
+        minimumOnTime = requirePositive("minimum_on_time", requireNonNullElse(minimumOnTime, DEFAULT_MINIMUM_ON_TIME));
+        minimumOffTime =
+                requirePositive("minimum_off_time", requireNonNullElse(minimumOffTime, DEFAULT_MINIMUM_OFF_TIME));
         previewInterval =
                 requirePositive("preview_interval", requireNonNullElse(previewInterval, DEFAULT_PREVIEW_INTERVAL));
         setpointOffsetCelsius = requireNonNullElse(setpointOffsetCelsius, DEFAULT_SETPOINT_OFFSET_CELSIUS);

@@ -3,22 +3,34 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Per-device views of one event's design and history, in 9 bytes per device. It is derived from the log alone, so a
+ * Per-device views of one event's design and history, in 13 bytes per device. It is derived from the log alone, so a
  * new leader rebuilds it. Not thread-safe.
  */
 final class EventIndex {
+    /** Devices leave over this last part of their duration limit. Otherwise a whole round would leave at one instant. */
+    private static final double ROTATION_WINDOW_FRACTION = 0.25;
+
     private final EventDesign design;
     private final Strata strata;
     private final List<KeyedOrder> orders;
     private final int[] lastChangeIndexes;
     private final byte[] startCounts;
+
+    /** Seconds from the survey until each selected device should leave the event, or {@link Integer#MAX_VALUE}. */
+    private final int[] rotationSeconds;
+
+    private final long creationLogIndex;
     private int indexedChangeCount;
 
-    EventIndex(EventDesign design, Strata strata) {
+    EventIndex(EventDesign design, Strata strata, long creationLogIndex) {
+        this.creationLogIndex = creationLogIndex;
         this.design = design;
         this.strata = strata;
         orders = IntStream.range(0, strata.getStratumCount())
@@ -29,18 +41,44 @@ final class EventIndex {
                 strata.getCandidates().isEmpty() ? 0 : strata.getCandidates().last() + 1;
         lastChangeIndexes = new int[deviceCount];
         startCounts = new byte[deviceCount];
+        rotationSeconds = new int[deviceCount];
     }
 
     /** Takes in the changes of {@code event} that are new since the last call. */
-    void indexChanges(RegionEvent event) {
+    void indexChanges(RegionEvent event, RegionState state) {
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             change.addedDevices().forEach((int deviceIndex) -> {
                 lastChangeIndexes[deviceIndex] = indexedChangeCount;
-                startCounts[deviceIndex]++;
+                if (startCounts[deviceIndex]++ == 0) {
+                    long limitMillis = state.getProgram(state.getRegistry().getProgram(deviceIndex))
+                            .getMaxEventDurationMillis();
+                    rotationSeconds[deviceIndex] = getRotationSeconds(
+                            deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
+                }
             });
             change.releasedDevices().forEach((int deviceIndex) -> lastChangeIndexes[deviceIndex] = indexedChangeCount);
         }
+    }
+
+    /** Returns, for each stratum, the last devices of its order that are not {@code touched}, as many as it must hold out. */
+    RoaringBitmap findMinimumHoldout(RoaringBitmap touched) {
+        var holdout = new RoaringBitmap();
+        for (KeyedOrder order : orders) {
+            int remainingCount = SupplyCurve.getHoldoutCount(order.getDeviceCount());
+            for (int position = order.getDeviceCount() - 1; position >= 0 && remainingCount > 0; position--) {
+                int deviceIndex = order.getDeviceIndex(position);
+                if (!touched.contains(deviceIndex)) {
+                    holdout.add(deviceIndex);
+                    remainingCount--;
+                }
+            }
+        }
+        return holdout;
+    }
+
+    long getCreationLogIndex() {
+        return creationLogIndex;
     }
 
     EventDesign getDesign() {
@@ -64,8 +102,17 @@ final class EventIndex {
         return startCounts[deviceIndex];
     }
 
-    /** Returns when a change takes effect on the devices that it adds. */
-    static long getEffectiveMillis(AssignmentChange change) {
-        return Math.max(change.timeMillis(), change.notBeforeMillis());
+    /** Returns whether a selected device is so close to its program's duration limit that it should be replaced. */
+    boolean isRotationDue(int deviceIndex, long nowMillis) {
+        return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[deviceIndex];
+    }
+
+    private int getRotationSeconds(int deviceIndex, long beginMillis, long limitMillis) {
+        if (limitMillis == 0) {
+            return Integer.MAX_VALUE;
+        }
+        double uniform = (HashCommon.murmurHash3(design.getOrderKey() + deviceIndex) >>> 11) * 0x1.0p-53;
+        double durationMillis = limitMillis * (1 - ROTATION_WINDOW_FRACTION * uniform);
+        return (int) ((beginMillis - design.getSurveyMillis() + durationMillis) / 1000);
     }
 }

@@ -59,6 +59,10 @@ public final class Strata {
         return Iterables.indexOf(members, stratum -> stratum.contains(deviceIndex));
     }
 
+    boolean isRecentlyUsed(int stratumIndex) {
+        return design.getStrata(stratumIndex).getIsRecentlyUsed();
+    }
+
     public DeviceType getDeviceType(int stratumIndex) {
         return DeviceType.valueOf(design.getStrata(stratumIndex).getDeviceType());
     }

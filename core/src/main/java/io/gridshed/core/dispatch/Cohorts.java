@@ -1,0 +1,90 @@
+package io.gridshed.core.dispatch;
+
+import java.util.stream.Stream;
+
+/** The curtailed or the released devices of one stratum, grouped by the time since they entered that state. */
+final class Cohorts {
+    /** Devices older than this many periods share the last cohort. */
+    static final int PERIOD_COUNT = 96;
+
+    /** Neighbouring cohorts are pooled until they have this many reports, or as many as there are devices to impute. */
+    private static final int SUFFICIENT_REPORT_COUNT = 100;
+
+    private final long periodMillis;
+    private final long newAgeMillis;
+    private final Moments[] reports =
+            Stream.generate(Moments::new).limit(PERIOD_COUNT).toArray(Moments[]::new);
+    private final int[] unreportedCounts = new int[PERIOD_COUNT];
+    private final Moments newReports = new Moments();
+
+    /** An estimate of shed, and the variance that imputation adds to it. */
+    record Shed(double watts, double variance) {}
+
+    /** @param newAgeMillis devices up to this age were changed by the previous round */
+    Cohorts(long periodMillis, long newAgeMillis) {
+        this.periodMillis = periodMillis;
+        this.newAgeMillis = newAgeMillis;
+    }
+
+    void addReport(long ageMillis, int powerWatts) {
+        reports[getPeriodIndex(ageMillis)].addValue(powerWatts);
+        if (ageMillis <= newAgeMillis) {
+            newReports.addValue(powerWatts);
+        }
+    }
+
+    /** Adds a device that is in this state but has not reported its power in it recently. */
+    void addUnreportedDevice(long ageMillis) {
+        unreportedCounts[getPeriodIndex(ageMillis)]++;
+    }
+
+    Moments getReports(int periodIndex) {
+        return reports[periodIndex];
+    }
+
+    /** Returns the reports of the devices that the previous round changed. */
+    Moments getNewReports() {
+        return newReports;
+    }
+
+    /**
+     * Returns the shed of all these devices against {@code controlWatts}. A device without a report is taken to draw
+     * the mean power of the nearest cohorts, or to shed {@code defaultShedWatts} if no cohort has a report.
+     */
+    Shed estimateShed(double controlWatts, double defaultShedWatts) {
+        double watts = 0;
+        double variance = 0;
+        for (int period = 0; period < PERIOD_COUNT; period++) {
+            watts += reports[period].getCount() * (controlWatts - reports[period].getMean());
+            double unreportedCount = unreportedCounts[period];
+            if (unreportedCount > 0) {
+                Moments donors = poolReports(period, Math.min(SUFFICIENT_REPORT_COUNT, unreportedCounts[period]));
+                if (donors.getCount() == 0) {
+                    watts += unreportedCount * defaultShedWatts;
+                } else {
+                    watts += unreportedCount * (controlWatts - donors.getMean());
+                    variance += donors.getVariance() * unreportedCount * (1 + unreportedCount / donors.getCount());
+                }
+            }
+        }
+        return new Shed(watts, variance);
+    }
+
+    private Moments poolReports(int centerPeriod, int minimumCount) {
+        var pool = new Moments();
+        pool.addMoments(reports[centerPeriod]);
+        for (int distance = 1; distance < PERIOD_COUNT && pool.getCount() < minimumCount; distance++) {
+            if (centerPeriod - distance >= 0) {
+                pool.addMoments(reports[centerPeriod - distance]);
+            }
+            if (centerPeriod + distance < PERIOD_COUNT) {
+                pool.addMoments(reports[centerPeriod + distance]);
+            }
+        }
+        return pool;
+    }
+
+    private int getPeriodIndex(long ageMillis) {
+        return Math.clamp(ageMillis / periodMillis, 0, PERIOD_COUNT - 1);
+    }
+}

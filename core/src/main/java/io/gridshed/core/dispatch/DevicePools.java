@@ -1,0 +1,92 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.SupplyCurve.Allocation;
+import io.gridshed.core.dispatch.SupplyCurve.StratumSupply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The devices that one round may add or release. Within a stratum both are taken along the keyed order, so additions
+ * are a random sample and the devices curtailed longest are released first.
+ *
+ * @param unused available, and never selected by this event
+ * @param reusable available, released by this event and allowed to start again
+ * @param releasable assigned, reachable and past their minimum on time
+ * @param rotating assigned, and to be released now because of their program's duration limit
+ * @param selected ever selected by this event
+ */
+record DevicePools(
+        Strata strata,
+        RoaringBitmap unused,
+        RoaringBitmap reusable,
+        RoaringBitmap releasable,
+        RoaringBitmap rotating,
+        RoaringBitmap selected) {
+    /**
+     * @param heldByOthers devices that overlapping events selected; those in {@code unused} cannot serve as controls
+     * @param responses parallel to the strata
+     */
+    SupplyCurve createSupplyCurve(RoaringBitmap heldByOthers, List<StratumResponse> responses) {
+        RoaringBitmap displaceable = RoaringBitmap.and(unused, heldByOthers);
+        var supplies = new ArrayList<StratumSupply>();
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            RoaringBitmap members = strata.getMembers(i);
+            int unusedCount = RoaringBitmap.andCardinality(members, unused);
+            int controlCount = unusedCount - RoaringBitmap.andCardinality(members, displaceable);
+            // Displaceable devices lie evenly along the order, so the tail must be longer to hold enough controls.
+            long minimumControlCount = SupplyCurve.getHoldoutCount(members.getCardinality());
+            int holdoutCount = (int)
+                    Math.min(unusedCount, Math.ceilDiv(minimumControlCount * unusedCount, Math.max(1, controlCount)));
+            supplies.add(new StratumSupply(
+                    RoaringBitmap.andCardinality(members, selected),
+                    unusedCount - holdoutCount,
+                    RoaringBitmap.andCardinality(members, reusable),
+                    holdoutCount,
+                    responses.get(i).additionWatts(),
+                    strata.isRecentlyUsed(i)));
+        }
+        return new SupplyCurve(supplies);
+    }
+
+    int countRotating(int stratumIndex) {
+        return RoaringBitmap.andCardinality(strata.getMembers(stratumIndex), rotating);
+    }
+
+    int countReleasable(int stratumIndex) {
+        return RoaringBitmap.andCardinality(strata.getMembers(stratumIndex), releasable);
+    }
+
+    RoaringBitmap takeAdditions(EventIndex index, Allocation allocation) {
+        return RoaringBitmap.or(
+                takeDevices(index, unused, allocation.unusedCounts()),
+                takeDevices(index, reusable, allocation.reusedCounts()));
+    }
+
+    RoaringBitmap takeReleases(EventIndex index, int[] counts) {
+        return RoaringBitmap.or(rotating, takeDevices(index, releasable, counts));
+    }
+
+    /** Returns the first {@code counts[i]} devices of {@code pool} in the order of each stratum {@code i}. */
+    private static RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
+        if (Arrays.stream(counts).allMatch(count -> count == 0)) {
+            return new RoaringBitmap();
+        }
+        BitSet poolBits = BitSetUtil.bitsetOf(pool);
+        var taken = new BitSet(poolBits.length());
+        for (int stratumIndex = 0; stratumIndex < counts.length; stratumIndex++) {
+            KeyedOrder order = index.getOrder(stratumIndex);
+            for (int position = 0, remainingCount = counts[stratumIndex]; remainingCount > 0; position++) {
+                int deviceIndex = order.getDeviceIndex(position);
+                if (poolBits.get(deviceIndex)) {
+                    taken.set(deviceIndex);
+                    remainingCount--;
+                }
+            }
+        }
+        return BitSetUtil.bitmapOf(taken);
+    }
+}

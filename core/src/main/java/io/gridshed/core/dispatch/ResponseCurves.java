@@ -1,0 +1,107 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.ResponseSample;
+import io.gridshed.core.dispatch.proto.StratumDesign;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * For each device type, the shed by time since a curtailment began, relative to the controllable power before it.
+ * Each period comes from the newest event that measured it, and otherwise from a conservative default.
+ */
+final class ResponseCurves {
+    static final int PERIODS_PER_HOUR = 12;
+
+    private static final int MINIMUM_REPORT_COUNT = 2000;
+    private static final int CONSULTED_EVENT_COUNT = 10;
+
+    /** Ratios at hours 0, 1, 2 and so on, linear in between. They follow the physical load model. */
+    private static final Map<DeviceType, double[]> DEFAULT_RATIOS = Map.of(
+            DeviceType.THERMOSTAT, new double[] {1, 0.65, 0.2, 0.1},
+            DeviceType.WATER_HEATER, new double[] {1, 0.8, 0.5, 0.2},
+            DeviceType.BATTERY, new double[] {1, 1, 0},
+            DeviceType.EV_CHARGER, new double[] {1});
+
+    private final Map<DeviceType, TreeMap<Integer, Double>> measuredRatios = new EnumMap<>(DeviceType.class);
+
+    /** @param events oldest first */
+    ResponseCurves(List<RegionEvent> events) {
+        for (RegionEvent event : events.subList(Math.max(0, events.size() - CONSULTED_EVENT_COUNT), events.size())) {
+            for (ResponseSample sample : event.controllerState().getResponseSamplesList()) {
+                if (sample.getReportCount() >= MINIMUM_REPORT_COUNT && sample.getControllableWatts() > 0) {
+                    measuredRatios
+                            .computeIfAbsent(DeviceType.valueOf(sample.getDeviceType()), _ -> new TreeMap<>())
+                            .put(
+                                    sample.getPeriodIndex(),
+                                    Math.max(0, sample.getShedWatts() / sample.getControllableWatts()));
+                }
+            }
+        }
+    }
+
+    static long getPeriodMillis(DispatchSettings settings) {
+        return Math.max(1, settings.previewInterval().toMillis() / PERIODS_PER_HOUR);
+    }
+
+    /** Returns the ratio just after a curtailment begins. */
+    double getInitialRatio(DeviceType type) {
+        return getRatio(type, 0);
+    }
+
+    /** Returns the ratio in one period. After the last measured period it decays as the default does. */
+    double getRatio(DeviceType type, int periodIndex) {
+        TreeMap<Integer, Double> ratios = measuredRatios.get(type);
+        Map.Entry<Integer, Double> measured = ratios == null ? null : ratios.floorEntry(periodIndex);
+        double defaultRatio = getDefaultRatio(type, periodIndex);
+        if (measured == null) {
+            return defaultRatio;
+        }
+        double measuredDefaultRatio = getDefaultRatio(type, measured.getKey());
+        return measured.getValue() * (measuredDefaultRatio > 0 ? defaultRatio / measuredDefaultRatio : 1);
+    }
+
+    /** Returns {@code previous} plus the reports of one round. {@code samples} is parallel to the design's strata. */
+    static List<ResponseSample> addReports(
+            List<ResponseSample> previous, EventDesign design, List<StratumSample> samples) {
+        var totals = new TreeMap<Integer, ResponseSample.Builder>();
+        for (ResponseSample total : previous) {
+            totals.put(getKey(total.getDeviceType(), total.getPeriodIndex()), total.toBuilder());
+        }
+        for (int i = 0; i < samples.size(); i++) {
+            StratumDesign stratum = design.getStrata(i);
+            Moments controls = samples.get(i).controlPower;
+            for (int period = 0; period < Cohorts.PERIOD_COUNT && controls.getCount() > 0; period++) {
+                Moments reports = samples.get(i).curtailed.getReports(period);
+                if (reports.getCount() > 0) {
+                    var total = totals.computeIfAbsent(
+                            getKey(stratum.getDeviceType(), period), _ -> ResponseSample.newBuilder());
+                    total.setDeviceType(stratum.getDeviceType())
+                            .setPeriodIndex(period)
+                            .setReportCount(total.getReportCount() + reports.getCount())
+                            .setControllableWatts(
+                                    total.getControllableWatts() + reports.getCount() * stratum.getControllableWatts())
+                            .setShedWatts(total.getShedWatts()
+                                    + reports.getCount() * (controls.getMean() - reports.getMean()));
+                }
+            }
+        }
+        return totals.values().stream().map(ResponseSample.Builder::build).toList();
+    }
+
+    private static int getKey(String deviceType, int periodIndex) {
+        return DeviceType.valueOf(deviceType).ordinal() * Cohorts.PERIOD_COUNT + periodIndex;
+    }
+
+    private static double getDefaultRatio(DeviceType type, int periodIndex) {
+        double[] ratios = DEFAULT_RATIOS.getOrDefault(type, new double[] {1});
+        double hour = Math.min((double) periodIndex / PERIODS_PER_HOUR, ratios.length - 1);
+        int lowerIndex = (int) hour;
+        return ratios[lowerIndex]
+                + (hour - lowerIndex) * (ratios[Math.min(lowerIndex + 1, ratios.length - 1)] - ratios[lowerIndex]);
+    }
+}

@@ -1,0 +1,288 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Plans the rounds of a region's events from its committed state and the devices' reports. It keeps only caches, so any
+ * node can plan the next round. One thread at a time may call {@link #planRound}; the other methods are thread-safe.
+ */
+public final class RoundPlanner {
+    /** Reachable devices released per unreachable one whose lease ends. Their rebound is imputed to the latter. */
+    private static final double PROXY_RELEASE_FRACTION = 0.2;
+
+    private final RegionState state;
+    private final DeviceObservations observations;
+    private final DispatchSettings settings;
+    private final SurveyCache surveys;
+    private final Map<String, EventIndex> indexesByEventId = new ConcurrentHashMap<>();
+
+    /** The devices that an event could use, and those of them that are reporting. */
+    public record SurveyCounts(int eligibleCount, int reportingCount) {}
+
+    /** What a round knows before it decides. {@code samples} is empty while no device is selected. */
+    private record Situation(
+            EventIndex index,
+            DevicePools pools,
+            SupplyCurve supply,
+            List<StratumSample> samples,
+            List<StratumResponse> responses,
+            Optional<ShedEstimate> estimate) {}
+
+    public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
+        this(state, observations, settings, new SurveyCache(state));
+    }
+
+    private RoundPlanner(
+            RegionState state, DeviceObservations observations, DispatchSettings settings, SurveyCache surveys) {
+        this.state = state;
+        this.observations = observations;
+        this.settings = settings;
+        this.surveys = surveys;
+    }
+
+    /** Returns what the region could deliver for {@code spec} if it began now. */
+    public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
+        CandidateSurvey survey = surveys.getSurvey(getReports(nowMillis), spec);
+        var curves = new ResponseCurves(state.getEvents());
+        SupplyCurve supply = createInitialPools(survey, new RoaringBitmap())
+                .createSupplyCurve(
+                        findSelectedByOthers(spec, nowMillis), createPriors(survey.design(), survey.strata(), curves));
+        return CapacityQuotes.createQuote(spec, survey, supply, curves, settings);
+    }
+
+    /**
+     * Surveys the whole region ahead of a request, so that its quote and first round need no scan.
+     */
+    public SurveyCounts refreshSurvey(long nowMillis) {
+        CandidateSurvey survey = surveys.refreshSurvey(getReports(nowMillis), EventSpec.getDefaultInstance());
+        indexesByEventId
+                .keySet()
+                .removeIf(eventId ->
+                        state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
+        return new SurveyCounts(
+                survey.eligibleCount(), survey.strata().getCandidates().getCardinality());
+    }
+
+    /** Quotes and plans the first round of an imaginary event and discards it, so that the JIT compiles that path. */
+    public void warmUp(long nowMillis) {
+        var spec = EventSpec.newBuilder().setStartMillis(nowMillis).setEndMillis(nowMillis + 1);
+        spec.setTargetWatts((long) quoteCapacity(spec.build(), nowMillis).getCapacityWatts() / 3);
+        var revision = new EventRevision(0, nowMillis, spec.build(), EventPhase.EVENT_PHASE_RUNNING, 0, false);
+        var none = new RoaringBitmap();
+        var event = new RegionEvent(
+                List.of(revision),
+                List.of(),
+                List.of(),
+                EventDesign.getDefaultInstance(),
+                ControllerState.getDefaultInstance(),
+                none,
+                none);
+        new RoundPlanner(state, observations, settings, surveys).planRound(event, nowMillis, 0);
+    }
+
+    /**
+     * Returns the next round of a running event.
+     *
+     * @param orderKey a fresh random value; it becomes the key of the order if no device has been selected yet
+     */
+    public RoundEntry planRound(RegionEvent event, long nowMillis, long orderKey) {
+        EventSpec spec = event.getSpec();
+        DeviceReports reports = getReports(nowMillis);
+        boolean hasSelection = !event.selectedDevices().isEmpty();
+        Situation situation =
+                hasSelection ? measureSituation(event, reports) : surveySituation(spec, reports, orderKey);
+        long beginMillis = RoundSchedule.getBeginMillis(spec);
+        var decision = new RoundDecision(situation.pools(), situation.supply(), situation.responses());
+        var controllerState = ControllerState.newBuilder().setTimeMillis(nowMillis);
+        RoundMeasurement measurement = controlShed(event, situation, decision, controllerState);
+
+        RoaringBitmap added = decision.takeAdditions(situation.index());
+        RoaringBitmap released = decision.takeReleases(situation.index());
+        EventDesign design = situation.index().getDesign();
+        controllerState
+                .addAllStratumGains(decision.createGains(released, reports))
+                .addAllResponseSamples(ResponseCurves.addReports(
+                        event.controllerState().getResponseSamplesList(), design, situation.samples()));
+        var round = RoundEntry.newBuilder()
+                .setEventId(spec.getEventId())
+                .setEventRevision(spec.getRevision())
+                .setPreviousRoundNumber(event.getRoundNumber())
+                .setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setReleasedDevices(Bitmaps.encodeBitmap(released))
+                .setNotBeforeMillis(beginMillis > nowMillis ? beginMillis : 0)
+                .setDefaultActions(settings.createDefaultActions())
+                .setControllerState(controllerState)
+                .setMeasurement(measurement);
+        if (event.rounds().isEmpty() || (!hasSelection && !added.isEmpty())) {
+            round.setDesign(design);
+        }
+        return round.build();
+    }
+
+    /** Fills {@code decision} and the controller's part of {@code controllerState}. Without an estimate it holds. */
+    private RoundMeasurement controlShed(
+            RegionEvent event, Situation situation, RoundDecision decision, ControllerState.Builder controllerState) {
+        EventSpec spec = event.getSpec();
+        long nowMillis = controllerState.getTimeMillis();
+        List<StratumSample> samples = situation.samples();
+        double targetWatts = RoundSchedule.getAssignmentTargetWatts(spec, nowMillis, settings);
+        var measurement = RoundMeasurement.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setTargetWatts(RoundSchedule.getTargetWatts(spec, nowMillis))
+                .setCurtailedCount(samples.stream()
+                        .mapToInt(sample -> sample.curtailedCount)
+                        .sum())
+                .setControlCount((int) samples.stream()
+                        .mapToLong(sample -> sample.controlPower.getCount())
+                        .sum());
+        if (targetWatts == 0) {
+            decision.releaseWatts(Double.POSITIVE_INFINITY);
+        }
+        if (situation.estimate().isEmpty()) {
+            RoundMeasurement previous = event.rounds().getLast().measurement();
+            return measurement
+                    .setCapacityWatts(previous.getCapacityWatts())
+                    .setShortfallWatts(previous.getShortfallWatts())
+                    .build();
+        }
+        ShedEstimate estimate = situation.estimate().get();
+        var controller = new FeedbackController(settings, event.controllerState(), estimate, targetWatts, nowMillis);
+        if (targetWatts > 0) {
+            for (int i = 0; i < samples.size(); i++) {
+                decision.releaseDevices(i, (int) Math.round(PROXY_RELEASE_FRACTION * samples.get(i).expiringCount));
+            }
+            double correctionWatts = controller.getCorrectionWatts(targetWatts - decision.getAdjustmentWatts());
+            if (correctionWatts > 0) {
+                decision.addWatts(correctionWatts);
+            } else if (correctionWatts < 0) {
+                decision.releaseWatts(-correctionWatts);
+            }
+        }
+        controller.saveState(controllerState, decision.getAdjustmentWatts());
+        double capacityWatts =
+                Math.max(0, controller.getForecastWatts() + situation.supply().getCapacityWatts());
+        return measurement
+                .setShedWatts(controller.getPresentShedWatts())
+                .setStandardErrorWatts(estimate.standardErrorWatts())
+                .setCapacityWatts(capacityWatts)
+                .setShortfallWatts(Math.max(0, spec.getTargetWatts() - capacityWatts))
+                .build();
+    }
+
+    private Situation surveySituation(EventSpec spec, DeviceReports reports, long orderKey) {
+        CandidateSurvey survey = surveys.getSurvey(reports, spec);
+        var index = new EventIndex(
+                survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata(), state.getAppliedIndex());
+        indexesByEventId.put(spec.getEventId(), index);
+        DevicePools pools = createInitialPools(survey, findProtectedControls(spec));
+        List<StratumResponse> priors =
+                createPriors(survey.design(), survey.strata(), new ResponseCurves(state.getEvents()));
+        SupplyCurve supply = pools.createSupplyCurve(findSelectedByOthers(spec, reports.nowMillis()), priors);
+        return new Situation(index, pools, supply, List.of(), priors, Optional.of(ShedEstimate.ZERO));
+    }
+
+    private Situation measureSituation(RegionEvent event, DeviceReports reports) {
+        EventSpec spec = event.getSpec();
+        EventDesign design = event.design();
+        EventIndex index = getIndex(event);
+        RoaringBitmap selectedByOthers = findSelectedByOthers(spec, design.getSurveyMillis());
+        var sampler = new EventSampler(event, index, reports, settings);
+        List<StratumSample> samples = sampler.sampleStrata(selectedByOthers);
+        double elapsedHours = (double) Math.max(0, reports.nowMillis() - RoundSchedule.getBeginMillis(spec))
+                / settings.previewInterval().toMillis();
+        List<StratumResponse> responses = IntStream.range(0, samples.size())
+                .mapToObj(i -> StratumResponse.measureResponse(
+                        design.getStrata(i), event.controllerState().getStratumGains(i), samples.get(i), elapsedHours))
+                .toList();
+        RoaringBitmap permitted = state.findEligibleDevices(spec, reports.nowMillis());
+        permitted.andNot(findProtectedControls(spec));
+        DevicePools pools = sampler.findPools(permitted);
+        return new Situation(
+                index,
+                pools,
+                pools.createSupplyCurve(selectedByOthers, responses),
+                samples,
+                responses,
+                ShedEstimate.combineStrata(samples, responses));
+    }
+
+    private EventIndex getIndex(RegionEvent event) {
+        EventIndex index = indexesByEventId.get(event.getEventId());
+        if (index == null || index.getDesign().getOrderKey() != event.design().getOrderKey()) {
+            index = new EventIndex(event.design(), Strata.fromDesign(event.design()), state.getAppliedIndex());
+            indexesByEventId.put(event.getEventId(), index);
+        }
+        index.indexChanges(event, state);
+        return index;
+    }
+
+    /** Returns the devices selected by the other events that had not finished by {@code sinceMillis}. */
+    private RoaringBitmap findSelectedByOthers(EventSpec spec, long sinceMillis) {
+        var selected = new RoaringBitmap();
+        for (RegionEvent other : state.getEvents()) {
+            boolean overlaps = other.getPhase() != EventPhase.EVENT_PHASE_FINISHED
+                    || other.revisions().getLast().timeMillis() > sinceMillis;
+            if (overlaps && !other.getEventId().equals(spec.getEventId())) {
+                selected.or(other.selectedDevices());
+            }
+        }
+        return selected;
+    }
+
+    /** Returns the minimum holdouts of the other running events: the last untouched devices in each of their orders. */
+    private RoaringBitmap findProtectedControls(EventSpec spec) {
+        var protectedControls = new RoaringBitmap();
+        for (RegionEvent other : CandidateSurvey.findUnfinishedEvents(state, spec)) {
+            if (other.isRunning() && !other.selectedDevices().isEmpty()) {
+                RoaringBitmap touched =
+                        findSelectedByOthers(other.getSpec(), other.design().getSurveyMillis());
+                touched.or(other.selectedDevices());
+                protectedControls.or(getIndex(other).findMinimumHoldout(touched));
+            }
+        }
+        return protectedControls;
+    }
+
+    private static DevicePools createInitialPools(CandidateSurvey survey, RoaringBitmap protectedControls) {
+        var none = new RoaringBitmap();
+        return new DevicePools(
+                survey.strata(),
+                RoaringBitmap.andNot(survey.strata().getCandidates(), protectedControls),
+                none,
+                none,
+                none,
+                none);
+    }
+
+    private static List<StratumResponse> createPriors(EventDesign design, Strata strata, ResponseCurves curves) {
+        return IntStream.range(0, design.getStrataCount())
+                .mapToObj(i -> StratumResponse.createPrior(
+                        design.getStrata(i), curves.getInitialRatio(strata.getDeviceType(i))))
+                .toList();
+    }
+
+    private DeviceReports getReports(long nowMillis) {
+        return new DeviceReports(
+                state.getRegistry(),
+                observations,
+                nowMillis,
+                settings.presenceTimeout().toMillis());
+    }
+}

@@ -1,0 +1,58 @@
+package io.gridshed.core.dispatch;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An event's live shed: for each stratum, what the treated arm would draw at the control arm's mean, less what it draws.
+ *
+ * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
+ * @param pendingWatts the expected effect of the commands that have not taken effect yet
+ */
+record ShedEstimate(double shedWatts, double standardErrorWatts, double pendingWatts, double reportAgeSeconds) {
+    /** With a smaller share of the treated arm reporting beside a control group, the shed is unknown. */
+    private static final double MINIMUM_COVERAGE = 0.25;
+
+    /** The estimate of an event that has selected no device. */
+    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0);
+
+    /** Combines the strata, or returns nothing if too few devices report. The two lists are parallel. */
+    static Optional<ShedEstimate> combineStrata(List<StratumSample> samples, List<StratumResponse> responses) {
+        double shedWatts = 0;
+        double variance = 0;
+        double pendingWatts = 0;
+        long treatedCount = 0;
+        long coveredCount = 0;
+        var reportAgeMillis = new Moments();
+        for (int i = 0; i < samples.size(); i++) {
+            StratumSample sample = samples.get(i);
+            StratumResponse response = responses.get(i);
+            treatedCount += sample.treatedCount;
+            pendingWatts += sample.pendingAdditionCount * response.additionWatts()
+                    - sample.pendingReleaseCount * response.releaseWatts();
+            Moments controls = sample.controlPower;
+            if (controls.getCount() == 0) {
+                double expectedWatts = sample.curtailedCount * response.additionWatts();
+                shedWatts += expectedWatts;
+                variance += expectedWatts * expectedWatts;
+                continue;
+            }
+            coveredCount += sample.reportingTreatedCount;
+            reportAgeMillis.addMoments(sample.reportAgeMillis);
+            Cohorts.Shed curtailed = sample.curtailed.estimateShed(controls.getMean(), response.additionWatts());
+            Cohorts.Shed released = sample.released.estimateShed(controls.getMean(), 0);
+            shedWatts += curtailed.watts()
+                    + released.watts()
+                    + sample.deviatingPower.getCount() * (controls.getMean() - sample.deviatingPower.getMean());
+            // The treated arm's own unobserved baseline, plus the sampling error of the control mean.
+            double comparedCount = sample.treatedCount - sample.pendingAdditionCount;
+            variance += controls.getVariance() * comparedCount * (1 + comparedCount / controls.getCount())
+                    + curtailed.variance()
+                    + released.variance();
+        }
+        return coveredCount < MINIMUM_COVERAGE * treatedCount
+                ? Optional.empty()
+                : Optional.of(new ShedEstimate(
+                        shedWatts, Math.sqrt(variance), pendingWatts, reportAgeMillis.getMean() / 1000));
+    }
+}

@@ -1,0 +1,130 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.protocol.message.DeviceType;
+
+/** The state of both arms of one stratum at one instant, collected device by device. */
+final class StratumSample {
+    /** A command that is still unconfirmed after this long is taken as lost, until the device says otherwise. */
+    private static final long IN_FLIGHT_TIMEOUT_MILLIS = 15_000;
+
+    /** A device may begin this long after a change takes effect, because its bound on region time is conservative. */
+    private static final long START_TOLERANCE_MILLIS = 3000;
+
+    /** Says until when a device that can no longer be reached stays curtailed. */
+    @FunctionalInterface
+    interface LeaseLookup {
+        long getExpiryMillis(int deviceIndex);
+    }
+
+    final Moments controlPower = new Moments();
+    final Moments controllablePower = new Moments();
+    final Cohorts curtailed;
+    final Cohorts released;
+
+    /** Reports that contradict the desired state. They count as they are, and are not used for imputation. */
+    final Moments deviatingPower = new Moments();
+
+    final Moments reportAgeMillis = new Moments();
+    int treatedCount;
+    int reportingTreatedCount;
+    int curtailedCount;
+    int pendingAdditionCount;
+    int pendingReleaseCount;
+
+    /** Unreachable devices whose lease ends before the next round. */
+    int expiringCount;
+
+    private final DeviceType type;
+    private final DeviceReports reports;
+    private final LeaseLookup leases;
+    private final long roundIntervalMillis;
+
+    StratumSample(DeviceType type, DeviceReports reports, LeaseLookup leases, DispatchSettings settings) {
+        this.type = type;
+        this.reports = reports;
+        this.leases = leases;
+        roundIntervalMillis = settings.roundInterval().toMillis();
+        long periodMillis = ResponseCurves.getPeriodMillis(settings);
+        curtailed = new Cohorts(periodMillis, roundIntervalMillis * 3 / 2);
+        released = new Cohorts(periodMillis, roundIntervalMillis * 3 / 2);
+    }
+
+    void addControlDevice(int deviceIndex) {
+        long measurement = reports.observations().getMeasurement(deviceIndex);
+        if (reports.isRecent(measurement)) {
+            int powerWatts = PowerMeasurement.getPowerWatts(measurement);
+            controlPower.addValue(powerWatts);
+            controllablePower.addValue(DeviceReports.getControllableWatts(
+                    type, reports.registry().getRatedWatts(deviceIndex), powerWatts));
+        }
+    }
+
+    /** Adds a device that {@code change} assigned to the event, to begin at {@code effectiveMillis}. */
+    void addAssignedDevice(int deviceIndex, AssignmentChange change, long effectiveMillis) {
+        long measurement = reports.observations().getMeasurement(deviceIndex);
+
+        long ageMillis = reports.nowMillis() - effectiveMillis;
+        boolean isRecent = countTreatedDevice(measurement);
+        if (ageMillis < 0) {
+            pendingAdditionCount += isRecent ? 1 : 0;
+        } else if (measurement == PowerMeasurement.UNKNOWN) {
+            addSilentCurtailedDevice(deviceIndex, ageMillis);
+        } else if (PowerMeasurement.isCurtailed(measurement)) {
+            if (isRecent) {
+                curtailedCount++;
+                curtailed.addReport(ageMillis, readPowerWatts(measurement));
+            } else {
+                addSilentCurtailedDevice(deviceIndex, ageMillis);
+            }
+        } else if (reports.observations().getConfirmedIndex(deviceIndex) < change.logIndex()) {
+            pendingAdditionCount += ageMillis < IN_FLIGHT_TIMEOUT_MILLIS ? 1 : 0;
+        } else if (PowerMeasurement.getTimeMillis(measurement) < effectiveMillis + START_TOLERANCE_MILLIS) {
+            addSilentCurtailedDevice(deviceIndex, ageMillis);
+        } else if (isRecent) {
+            deviatingPower.addValue(readPowerWatts(measurement));
+        }
+    }
+
+    /** Adds a device that {@code change} released. It stays in the treated arm, so its rebound counts. */
+    void addReleasedDevice(int deviceIndex, AssignmentChange change) {
+        long measurement = reports.observations().getMeasurement(deviceIndex);
+        long ageMillis = reports.nowMillis() - change.timeMillis();
+        boolean isRecent = countTreatedDevice(measurement);
+        if (measurement == PowerMeasurement.UNKNOWN || !PowerMeasurement.isCurtailed(measurement)) {
+            if (isRecent) {
+                released.addReport(ageMillis, readPowerWatts(measurement));
+            } else {
+                released.addUnreportedDevice(ageMillis);
+            }
+        } else if (isRecent) {
+            deviatingPower.addValue(readPowerWatts(measurement));
+            pendingReleaseCount += ageMillis < IN_FLIGHT_TIMEOUT_MILLIS ? 1 : 0;
+        } else {
+            addSilentCurtailedDevice(deviceIndex, ageMillis);
+        }
+    }
+
+    private boolean countTreatedDevice(long measurement) {
+        boolean isRecent = reports.isRecent(measurement);
+        treatedCount++;
+        reportingTreatedCount += isRecent ? 1 : 0;
+        return isRecent;
+    }
+
+    private void addSilentCurtailedDevice(int deviceIndex, long ageMillis) {
+        long remainingMillis = leases.getExpiryMillis(deviceIndex) - reports.nowMillis();
+        if (remainingMillis > 0) {
+            curtailed.addUnreportedDevice(ageMillis);
+            expiringCount += remainingMillis <= roundIntervalMillis ? 1 : 0;
+        } else {
+            released.addUnreportedDevice(-remainingMillis);
+        }
+    }
+
+    private int readPowerWatts(long measurement) {
+        reportAgeMillis.addValue((double) (reports.nowMillis() - PowerMeasurement.getTimeMillis(measurement)));
+        return PowerMeasurement.getPowerWatts(measurement);
+    }
+}

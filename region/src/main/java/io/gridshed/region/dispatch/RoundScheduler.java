@@ -1,0 +1,214 @@
+package io.gridshed.region.dispatch;
+
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.RoundPlanner;
+import io.gridshed.core.dispatch.RoundPlanner.SurveyCounts;
+import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionListener;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.region.control.CapacityQuoter;
+import io.gridshed.region.control.ControlPlane;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans and commits each running event's rounds while this node leads, and answers quotes whether it leads or not.
+ *
+ * <p>Safety does not depend on this class: the state machine rejects a round that was planned from an old state. Every
+ * node keeps a recent survey and a compiled planner, so that a new leader's first round is as fast as any other.
+ */
+public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoundScheduler.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
+
+    /** Devices report to a restarted cell within this time. An event's candidates are fixed, so it is worth waiting. */
+    private static final Duration RECONNECT_TIME = Duration.ofSeconds(30);
+
+    private static final int WARM_UP_RUN_COUNT = 3;
+
+    private final ControlPlane control;
+    private final DispatchSettings settings;
+    private final RoundPlanner planner;
+    private final Timer planningTimer;
+    private final Counter failedRoundCounter;
+    private final SecureRandom random = new SecureRandom();
+    private final Semaphore eventChanges = new Semaphore(0);
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("dispatch-", 0).daemon().factory());
+
+    /** Region time of this node's first survey, or 0. */
+    private volatile long firstSurveyMillis;
+
+    private int warmedDeviceCount = -1;
+
+    @FunctionalInterface
+    private interface Task {
+        void runOnce() throws InterruptedException;
+    }
+
+    private RoundScheduler(
+            ControlPlane control, DeviceObservations observations, DispatchSettings settings, MeterRegistry metrics) {
+        this.control = control;
+        this.settings = settings;
+        planner = new RoundPlanner(control.getState(), observations, settings);
+        planningTimer = Timer.builder("gridshed.dispatch.planning")
+                .description("Time to plan one round")
+                .register(metrics);
+        failedRoundCounter = Counter.builder("gridshed.dispatch.failed.rounds")
+                .description("Rounds that were rejected or not committed in time")
+                .register(metrics);
+    }
+
+    public static RoundScheduler start(NodeContext context, ControlPlane control, DeviceObservations observations) {
+        DispatchSettings settings =
+                context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
+        return start(control, observations, settings, context.metrics());
+    }
+
+    static RoundScheduler start(
+            ControlPlane control, DeviceObservations observations, DispatchSettings settings, MeterRegistry metrics) {
+        var scheduler = new RoundScheduler(control, observations, settings, metrics);
+        control.getState().addListener(new RegionListener() {
+            @Override
+            public void handleEventChange(RegionEvent event) {
+                scheduler.eventChanges.release();
+            }
+        });
+        scheduler.threads.execute(() -> repeatTask("Planning a round", scheduler::runDueRounds));
+        scheduler.threads.execute(() -> repeatTask("Surveying the region", scheduler::refreshSurvey));
+        return scheduler;
+    }
+
+    @Override
+    public CapacityQuote quoteCapacity(EventSpec spec) {
+        return planner.quoteCapacity(spec, control.getRegionTimeMillis());
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    /** Runs {@code task} until the thread is interrupted. A failure holds the assignment, and must not stop cancels. */
+    private static void repeatTask(String description, Task task) {
+        try {
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    task.runOnce();
+                } catch (RuntimeException exception) {
+                    LOGGER.error("{} failed", description, exception);
+                    Thread.sleep(FAILURE_BACKOFF);
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void runDueRounds() throws InterruptedException {
+        if (eventChanges.tryAcquire(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            eventChanges.drainPermits();
+        }
+        if (!control.isLeader()
+                || !control.isClockValid()
+                || !control.getState().isDispatchEnabled()) {
+            return;
+        }
+        List<String> eventIds = control.getState().getEvents().stream()
+                .filter(RegionEvent::isRunning)
+                .sorted(Comparator.comparingInt(
+                                (RegionEvent event) -> event.getSpec().getPriority())
+                        .reversed())
+                .map(RegionEvent::getEventId)
+                .toList();
+        for (String eventId : eventIds) {
+            // An earlier round of this pass may have displaced some of the event's devices.
+            RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
+            long nowMillis = control.getRegionTimeMillis();
+            if (RoundSchedule.isRoundDue(event, nowMillis, settings) && !isAwaitingReconnects(event, nowMillis)) {
+                commitRound(planningTimer.record(() -> planner.planRound(event, nowMillis, random.nextLong())));
+            }
+        }
+    }
+
+    /** Returns whether this node started so recently that an event would be left with too few candidates for good. */
+    private boolean isAwaitingReconnects(RegionEvent event, long nowMillis) {
+        boolean isNewlyStarted = firstSurveyMillis == 0 || nowMillis - firstSurveyMillis < RECONNECT_TIME.toMillis();
+        if (!isNewlyStarted || !event.selectedDevices().isEmpty()) {
+            return false;
+        }
+        if (planner.quoteCapacity(event.getSpec(), nowMillis).getCapacityWatts()
+                >= event.getSpec().getTargetWatts()) {
+            return false;
+        }
+        SurveyCounts counts = planner.refreshSurvey(nowMillis);
+        return counts.reportingCount() < counts.eligibleCount() / 2;
+    }
+
+    private void commitRound(RoundEntry round) throws InterruptedException {
+        int roundNumber = round.getPreviousRoundNumber() + 1;
+        try {
+            ControlResult result = control.appendRound(round).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            if (result.getRejection() == Rejection.REJECTION_NONE) {
+                LOGGER.debug(
+                        "event_id={} round={} added_count={} released_count={}",
+                        round.getEventId(),
+                        roundNumber,
+                        result.getAddedCount(),
+                        result.getReleasedCount());
+                return;
+            }
+            LOGGER.info("{}", result.getDetail());
+        } catch (ExecutionException | TimeoutException exception) {
+            LOGGER.warn(
+                    "event_id={} round={} has an unknown outcome: {}",
+                    round.getEventId(),
+                    roundNumber,
+                    exception.toString());
+        }
+        failedRoundCounter.increment();
+    }
+
+    private void refreshSurvey() throws InterruptedException {
+        if (!control.isClockValid()) {
+            Thread.sleep(POLL_INTERVAL);
+            return;
+        }
+        if (firstSurveyMillis == 0) {
+            firstSurveyMillis = control.getRegionTimeMillis();
+        }
+        int reportingCount =
+                planner.refreshSurvey(control.getRegionTimeMillis()).reportingCount();
+        if (reportingCount > 2L * warmedDeviceCount) {
+            for (int i = 0; i < WARM_UP_RUN_COUNT; i++) {
+                planner.warmUp(control.getRegionTimeMillis());
+            }
+            warmedDeviceCount = reportingCount;
+        }
+        Thread.sleep(SURVEY_INTERVAL);
+    }
+}
