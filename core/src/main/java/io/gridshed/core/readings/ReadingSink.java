@@ -1,5 +1,6 @@
 package io.gridshed.core.readings;
 
+import io.gridshed.protocol.message.ReadingChunk;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a gateway stores uploaded readings. Thread-safe, and no method blocks. */
@@ -8,6 +9,14 @@ public interface ReadingSink {
     enum Priority {
         CURRENT,
         BACKLOG
+    }
+
+    /**
+     * Returns whether {@code chunk} is on the interval grid and within the period that the store covers. A caller must
+     * neither submit nor acknowledge any other chunk.
+     */
+    default boolean canStore(ReadingChunk chunk) {
+        return true;
     }
 
     /**

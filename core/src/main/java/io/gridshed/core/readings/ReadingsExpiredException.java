@@ -4,8 +4,8 @@ import java.time.Instant;
 
 /** A query reaches before the start of the retention period. */
 public final class ReadingsExpiredException extends RuntimeException {
-    public ReadingsExpiredException(long startMillis, long retainedFromMillis) {
-        super("Readings from start=" + Instant.ofEpochMilli(startMillis) + " have expired; the oldest retained time is "
-                + Instant.ofEpochMilli(retainedFromMillis));
+    public ReadingsExpiredException(long startMillis, long expiredUntilMillis) {
+        super("Readings from start=" + Instant.ofEpochMilli(startMillis)
+                + " are incomplete: retention has deleted readings until " + Instant.ofEpochMilli(expiredUntilMillis));
     }
 }

@@ -1,0 +1,41 @@
+package io.gridshed.region.readings;
+
+/**
+ * Estimates how fast the log can take bytes: bytes committed per second in which a commit was outstanding. Idle time
+ * does not count, so low demand is not mistaken for a slow disk. Not thread-safe.
+ */
+final class DrainRateEstimator {
+    private static final double TIME_CONSTANT_SECONDS = 1;
+
+    private double committedBytes;
+    private double busySeconds;
+    private int outstandingCount;
+    private long updateNanos;
+
+    void recordStart(long nowNanos) {
+        advance(nowNanos);
+        outstandingCount++;
+    }
+
+    /** Records the end of an append; {@code byteCount} is 0 if it failed. */
+    void recordEnd(long nowNanos, long byteCount) {
+        advance(nowNanos);
+        outstandingCount--;
+        committedBytes += byteCount;
+    }
+
+    /** Returns 0 before the first commit. The rate decays while an append is stalled. */
+    double getBytesPerSecond(long nowNanos) {
+        advance(nowNanos);
+        return busySeconds == 0 ? 0 : committedBytes / busySeconds;
+    }
+
+    private void advance(long nowNanos) {
+        if (outstandingCount > 0) {
+            double decay = Math.exp((updateNanos - nowNanos) / 1e9 / TIME_CONSTANT_SECONDS);
+            committedBytes *= decay;
+            busySeconds = busySeconds * decay + TIME_CONSTANT_SECONDS * (1 - decay);
+        }
+        updateNanos = nowNanos;
+    }
+}

@@ -1,0 +1,75 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.wire.MalformedMessageException;
+import io.gridshed.replication.ReplicatedLog;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/** Commits uploads to the readings log, with a separate queue for each priority. */
+final class LogReadingSink implements ReadingSink {
+    private static final long QUEUE_CAPACITY_BYTES = 32L << 20;
+    private static final int MAX_CURRENT_IN_FLIGHT_COUNT = 2;
+
+    /** Enough to keep the log's pipeline full, and few enough that a current entry waits behind at most 4 MiB. */
+    private static final int MAX_BACKLOG_IN_FLIGHT_COUNT = 4;
+
+    /** Credit covers what the log drains in this time. */
+    private static final double CREDIT_SECONDS = 0.5;
+
+    /** Lets the first uploads in, from which the rate is then measured. */
+    private static final long MIN_CREDIT_BYTES = 256L << 10;
+
+    private final ReadingValidator validator;
+    private final UploadQueue currentQueue;
+    private final UploadQueue backlogQueue;
+    private final Counter unstorableChunkCount;
+
+    LogReadingSink(ReplicatedLog log, ReadingValidator validator, TimeSource timeSource, MeterRegistry metrics) {
+        this.validator = validator;
+        currentQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_CURRENT_IN_FLIGHT_COUNT);
+        backlogQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_BACKLOG_IN_FLIGHT_COUNT);
+        unstorableChunkCount = metrics.counter("gridshed.readings.unstorable.chunks");
+        Gauge.builder("gridshed.readings.queue.bytes", currentQueue, UploadQueue::getPendingBytes)
+                .tag("priority", "current")
+                .register(metrics);
+        Gauge.builder("gridshed.readings.queue.bytes", backlogQueue, UploadQueue::getPendingBytes)
+                .tag("priority", "backlog")
+                .register(metrics);
+        metrics.gauge("gridshed.readings.drain.bytes.per.second", backlogQueue, UploadQueue::getDrainBytesPerSecond);
+    }
+
+    @Override
+    public boolean canStore(ReadingChunk chunk) {
+        boolean isStorable = validator
+                .findDefect(chunk.getIntervalSeconds(), chunk.getFirstIntervalStartMillis(), chunk.getEndMillis())
+                .isEmpty();
+        if (!isStorable) {
+            unstorableChunkCount.increment();
+        }
+        return isStorable;
+    }
+
+    @Override
+    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+        UploadQueue queue = priority == Priority.CURRENT ? currentQueue : backlogQueue;
+        try {
+            return queue.submit(batch, validator.findExceededLimits(batch));
+        } catch (IllegalArgumentException | MalformedMessageException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public long getBacklogCreditBytes() {
+        long drainedBytes = (long) (backlogQueue.getDrainBytesPerSecond() * CREDIT_SECONDS);
+        // Half of the queue stays free for uploads that were granted and are still on their way.
+        long windowBytes = Math.clamp(drainedBytes, MIN_CREDIT_BYTES, QUEUE_CAPACITY_BYTES / 2);
+        return Math.max(0, windowBytes - backlogQueue.getPendingBytes());
+    }
+}

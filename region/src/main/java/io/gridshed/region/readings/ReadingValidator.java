@@ -1,0 +1,80 @@
+package io.gridshed.region.readings;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.protocol.message.ReadingCursor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+
+/**
+ * The checks that need the clock or the device registry. They run before a reading enters the log, so that the state
+ * machine depends on neither. Thread-safe.
+ *
+ * @param ratedWatts maps a device index to its rated power
+ */
+record ReadingValidator(
+        ReadingGrid grid, ReadingSettings settings, IntUnaryOperator ratedWatts, LongSupplier regionTimeMillis) {
+    /** A reading may end this far in the future, which allows for every valid clock error. */
+    private static final Duration FUTURE_TOLERANCE = Duration.ofMinutes(5);
+
+    long getRetentionStartMillis() {
+        return regionTimeMillis.getAsLong()
+                - Duration.ofDays(settings.retentionDays()).toMillis();
+    }
+
+    /** Returns why readings from {@code startMillis} to {@code endMillis} cannot be stored, if they cannot. */
+    Optional<String> findDefect(int intervalSeconds, long startMillis, long endMillis) {
+        if (!grid.isAligned(startMillis, intervalSeconds)) {
+            return Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " with interval_seconds="
+                    + intervalSeconds + " is not on the grid of reading_interval_s=" + grid.getIntervalSeconds());
+        }
+        if (endMillis > regionTimeMillis.getAsLong() + FUTURE_TOLERANCE.toMillis()) {
+            return Optional.of("the interval that ends at " + Instant.ofEpochMilli(endMillis) + " is in the future");
+        }
+        if (endMillis <= getRetentionStartMillis()) {
+            return Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " is older than retention_days="
+                    + settings.retentionDays());
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Decodes all of {@code batch}, since a malformed chunk in the log would stop every replica. Returns the energy
+     * limit of each device that exceeds its own.
+     */
+    Map<Integer, Integer> findExceededLimits(ReadingBatch batch) {
+        Map<Integer, Integer> limits = new HashMap<>();
+        var cursor = new ReadingCursor();
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
+            cursor.reset(bytes, offset, length);
+            checkArgument(
+                    grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
+                    "A chunk of deviceIndex=%s is not on the grid of intervalSeconds=%s",
+                    deviceIndex,
+                    grid.getIntervalSeconds());
+            long largestMagnitude = 0;
+            while (cursor.advance()) {
+                largestMagnitude = Math.max(largestMagnitude, Math.abs((long) cursor.getEnergyWattHours()));
+            }
+            int limit = computeLimitWattHours(deviceIndex);
+            if (largestMagnitude > limit) {
+                limits.put(deviceIndex, limit);
+            }
+        });
+        return limits;
+    }
+
+    private int computeLimitWattHours(int deviceIndex) {
+        double watts = Math.max(
+                settings.maxRatedPowerFactor() * ratedWatts.applyAsInt(deviceIndex),
+                settings.alwaysPossibleKw() * 1000);
+        return (int) Math.ceil(watts * grid.getIntervalSeconds() / 3600);
+    }
+}

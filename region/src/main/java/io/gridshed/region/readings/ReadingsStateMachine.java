@@ -1,0 +1,190 @@
+package io.gridshed.region.readings;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.readings.ChangeIndex;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.RetentionPins;
+import io.gridshed.core.readings.proto.CorrectionEntry;
+import io.gridshed.core.readings.proto.CorrectionRecord;
+import io.gridshed.core.readings.proto.ReadingsEntry;
+import io.gridshed.core.readings.proto.ReadingsSnapshot;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.region.readings.store.LoggedBatch;
+import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
+final class ReadingsStateMachine implements StateMachine, ReadingSource {
+    private static final int FORMAT_VERSION = 1;
+    private static final String STATE_FILE = "state";
+    private static final String STORE_DIRECTORY = "store";
+    private static final String RESULTS_DIRECTORY = "results";
+    private static final byte[] NO_RESULT = {};
+
+    private final ReadingGrid grid;
+    private final ReadingStore store;
+    private final StateMachine results;
+    private final RetentionPins pins;
+    private final ChangeIndex changes;
+    private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
+
+    ReadingsStateMachine(ReadingGrid grid, ReadingStore store, StateMachine results, RetentionPins pins) {
+        this.grid = grid;
+        this.store = store;
+        this.results = results;
+        this.pins = pins;
+        changes = new ChangeIndex(grid);
+    }
+
+    static ReadingsEntry.Builder createEntry() {
+        return ReadingsEntry.newBuilder().setFormatVersion(FORMAT_VERSION);
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] bytes) {
+        ReadingsEntry entry = parseEntry(bytes);
+        checkState(
+                entry.getFormatVersion() == FORMAT_VERSION,
+                "Readings log index=%s has unsupported formatVersion=%s",
+                index,
+                entry.getFormatVersion());
+        switch (entry.getCommandCase()) {
+            case UPLOAD ->
+                storeBatch(new LoggedBatch(
+                        index,
+                        false,
+                        entry.getUpload().getPackedChunks().toByteArray(),
+                        Map.copyOf(entry.getUpload().getLimitWattHoursMap())));
+            case CORRECTION -> applyCorrection(index, entry.getCorrection());
+            case EXPIRE_BEFORE_MILLIS -> store.deletePartitions(changes.expire(entry.getExpireBeforeMillis(), pins));
+            case RESULTS_ENTRY -> {
+                return results.apply(index, entry.getResultsEntry().toByteArray());
+            }
+            case COMMAND_NOT_SET -> throw new IllegalStateException("Readings log index=" + index + " has no command");
+        }
+        return NO_RESULT;
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        var state = ReadingsSnapshot.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setIntervalSeconds(grid.getIntervalSeconds())
+                .addAllCorrections(listCorrections());
+        changes.writeTo(state);
+        Snapshot storeSnapshot = store.captureSnapshot();
+        Snapshot resultsSnapshot = results.captureSnapshot();
+        return directory -> {
+            Files.write(directory.resolve(STATE_FILE), state.build().toByteArray());
+            storeSnapshot.writeTo(Files.createDirectory(directory.resolve(STORE_DIRECTORY)));
+            resultsSnapshot.writeTo(Files.createDirectory(directory.resolve(RESULTS_DIRECTORY)));
+        };
+    }
+
+    @Override
+    public void restoreSnapshot(Path directory) throws IOException {
+        var state = ReadingsSnapshot.parseFrom(Files.readAllBytes(directory.resolve(STATE_FILE)));
+        if (state.getFormatVersion() != FORMAT_VERSION || state.getIntervalSeconds() != grid.getIntervalSeconds()) {
+            throw new IOException("Snapshot %s has formatVersion=%d and reading_interval_s=%d, expected %d and %d"
+                    .formatted(
+                            directory,
+                            state.getFormatVersion(),
+                            state.getIntervalSeconds(),
+                            FORMAT_VERSION,
+                            grid.getIntervalSeconds()));
+        }
+        // Expiry becomes visible before the files go, and result versions only after their readings.
+        changes.restore(state);
+        synchronized (correctionsByRequestId) {
+            correctionsByRequestId.clear();
+            state.getCorrectionsList().forEach(record -> correctionsByRequestId.put(record.getRequestId(), record));
+        }
+        // A snapshot from another node lacks its empty directories.
+        store.restoreSnapshot(Files.createDirectories(directory.resolve(STORE_DIRECTORY)));
+        results.restoreSnapshot(Files.createDirectories(directory.resolve(RESULTS_DIRECTORY)));
+    }
+
+    @Override
+    public int getIntervalSeconds() {
+        return grid.getIntervalSeconds();
+    }
+
+    @Override
+    public ReadingBlock read(ReadingQuery query) {
+        var block = new ReadingBlock(query, grid.getIntervalSeconds());
+        store.read(block);
+        // Checking afterwards also covers a deletion during the read.
+        changes.checkRetained(query.startMillis(), query.endMillis());
+        return block;
+    }
+
+    @Override
+    public long getLastChangeIndex(long startMillis, long endMillis) {
+        return changes.getLastChangeIndex(startMillis, endMillis);
+    }
+
+    /** Returns who corrected readings and why, oldest first. */
+    List<CorrectionRecord> listCorrections() {
+        synchronized (correctionsByRequestId) {
+            return List.copyOf(correctionsByRequestId.values());
+        }
+    }
+
+    private void applyCorrection(long index, CorrectionEntry correction) {
+        CorrectionRecord record =
+                correction.getRecord().toBuilder().setLogIndex(index).build();
+        synchronized (correctionsByRequestId) {
+            // A repeated request must not undo a later correction.
+            if (correctionsByRequestId.putIfAbsent(record.getRequestId(), record) != null) {
+                return;
+            }
+        }
+        storeBatch(new LoggedBatch(index, true, correction.getPackedChunks().toByteArray(), Map.of()));
+    }
+
+    private void storeBatch(LoggedBatch batch) {
+        RangeSet<Long> intervals = TreeRangeSet.create();
+        var cursor = new ReadingCursor();
+        ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
+            cursor.reset(bytes, offset, length);
+            checkArgument(
+                    grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
+                    "The log has readings of intervalSeconds=%s, but reading_interval_s=%s",
+                    cursor.getIntervalSeconds(),
+                    grid.getIntervalSeconds());
+            long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
+            Range<Long> range = Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount());
+            if (!intervals.encloses(range)) {
+                intervals.add(range);
+            }
+        });
+        store.add(batch);
+        changes.recordChange(batch.logIndex(), intervals);
+    }
+
+    private static ReadingsEntry parseEntry(byte[] bytes) {
+        try {
+            return ReadingsEntry.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

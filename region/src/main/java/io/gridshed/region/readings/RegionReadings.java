@@ -1,0 +1,103 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.RetentionPins;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The readings log and store of one cell node. */
+public final class RegionReadings implements AutoCloseable {
+    private static final long RETENTION_PERIOD_MINUTES = 30;
+
+    private final ControlPlane control;
+    private final SegmentStore store;
+    private final ReadingsStateMachine stateMachine;
+    private final ReplicatedLog log;
+    private final ReadingValidator validator;
+    private final LogReadingSink sink;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("readings-retention").daemon().factory());
+
+    private RegionReadings(NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins)
+            throws IOException {
+        this.control = control;
+        var grid = new ReadingGrid(context.config().readingIntervalS());
+        validator = new ReadingValidator(
+                grid,
+                ReadingSettings.read(context.config()),
+                control.getState().getRegistry()::getRatedWatts,
+                control::getRegionTimeMillis);
+        LogOptions options = context.getLogOptions(LogKind.READINGS);
+        store = new SegmentStore(
+                context.dataDirectory().resolve("readings-store"),
+                grid,
+                SegmentStore.DEFAULT_MEMTABLE_BYTES,
+                options.fatalErrorHandler());
+        stateMachine = new ReadingsStateMachine(grid, store, results, pins);
+        log = RaftLog.start(options, stateMachine);
+        sink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
+        context.metrics().gauge("gridshed.readings.store.bytes", store, SegmentStore::getDiskBytes);
+        context.metrics().gauge("gridshed.readings.store.segments", store, SegmentStore::getSegmentCount);
+    }
+
+    /**
+     * Restores the store and starts the log, without waiting for peers. Start the control log first: its directory
+     * lock keeps a second process of this node from clearing the store.
+     *
+     * @param results receives the entries of {@link #getResultsLog}
+     */
+    public static RegionReadings start(
+            NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins) {
+        try {
+            var readings = new RegionReadings(context, control, results, pins);
+            var _ = readings.timer.scheduleWithFixedDelay(
+                    readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
+            return readings;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public ReadingSink getSink() {
+        return sink;
+    }
+
+    public ReadingSource getSource() {
+        return stateMachine;
+    }
+
+    /** Returns the readings log, for status, leadership and membership, and for the entries of results. */
+    public ReplicatedLog getResultsLog() {
+        return new ResultsLog(log);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        log.close();
+        store.close();
+    }
+
+    /** A failed append needs no handling: the next period repeats it. */
+    private void proposeExpiry() {
+        if (log.getStatus().isLeader() && control.isClockValid()) {
+            var _ = log.append(ReadingsStateMachine.createEntry()
+                    .setExpireBeforeMillis(validator.getRetentionStartMillis())
+                    .build()
+                    .toByteArray());
+        }
+    }
+}

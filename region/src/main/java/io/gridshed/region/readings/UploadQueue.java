@@ -1,0 +1,124 @@
+package io.gridshed.region.readings;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.proto.UploadEntry;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit for one priority. A few entries may be in flight; batches that arrive meanwhile wait and then share an
+ * entry, so entries grow with the load. Thread-safe.
+ */
+final class UploadQueue {
+    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    private static final int MAX_BYTES_PER_LIMIT = 14;
+
+    private final ReplicatedLog log;
+    private final TimeSource timeSource;
+    private final long capacityBytes;
+    private final int maxInFlightCount;
+    private final Queue<Upload> waiting = new ArrayDeque<>();
+    private final DrainRateEstimator drainRate = new DrainRateEstimator();
+    private long pendingBytes;
+    private int inFlightCount;
+
+    private record Upload(ReadingBatch batch, Map<Integer, Integer> limitWattHours, CompletableFuture<Void> commit) {
+        int getSizeBytes() {
+            return batch.getSizeBytes() + limitWattHours.size() * MAX_BYTES_PER_LIMIT;
+        }
+    }
+
+    UploadQueue(ReplicatedLog log, TimeSource timeSource, long capacityBytes, int maxInFlightCount) {
+        this.log = log;
+        this.timeSource = timeSource;
+        this.capacityBytes = capacityBytes;
+        this.maxInFlightCount = maxInFlightCount;
+    }
+
+    /** Returns a future of the commit, which fails at once if the queue is full. */
+    CompletableFuture<Void> submit(ReadingBatch batch, Map<Integer, Integer> limitWattHours) {
+        var upload = new Upload(batch, limitWattHours, new CompletableFuture<>());
+        synchronized (this) {
+            if (pendingBytes + upload.getSizeBytes() > capacityBytes) {
+                return CompletableFuture.failedFuture(
+                        new LogUnavailableException("The upload queue is full: pendingBytes=" + pendingBytes));
+            }
+            pendingBytes += upload.getSizeBytes();
+            waiting.add(upload);
+        }
+        appendNextEntry();
+        return upload.commit();
+    }
+
+    /** Returns the bytes that wait or are in flight. */
+    synchronized long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    synchronized double getDrainBytesPerSecond() {
+        return drainRate.getBytesPerSecond(timeSource.getMonotonicNanos());
+    }
+
+    private void appendNextEntry() {
+        List<Upload> uploads = takeUploads();
+        if (uploads.isEmpty()) {
+            return;
+        }
+        ByteBuffer packed = ByteBuffer.allocate(uploads.stream()
+                .mapToInt(upload -> upload.batch().getSizeBytes())
+                .sum());
+        var entry = UploadEntry.newBuilder();
+        for (Upload upload : uploads) {
+            upload.batch().writeTo(packed);
+            entry.putAllLimitWattHours(upload.limitWattHours());
+        }
+        entry.setPackedChunks(UnsafeByteOperations.unsafeWrap(packed.array()));
+        var _ = log.append(ReadingsStateMachine.createEntry()
+                        .setUpload(entry)
+                        .build()
+                        .toByteArray())
+                .whenComplete((_, error) -> finishEntry(uploads, error));
+    }
+
+    private synchronized List<Upload> takeUploads() {
+        if (inFlightCount == maxInFlightCount || waiting.isEmpty()) {
+            return List.of();
+        }
+        List<Upload> uploads = new ArrayList<>();
+        int sizeBytes = 0;
+        do {
+            uploads.add(waiting.remove());
+            sizeBytes += uploads.getLast().getSizeBytes();
+        } while (!waiting.isEmpty() && sizeBytes + waiting.element().getSizeBytes() <= TARGET_ENTRY_BYTES);
+        inFlightCount++;
+        drainRate.recordStart(timeSource.getMonotonicNanos());
+        return uploads;
+    }
+
+    private void finishEntry(List<Upload> uploads, @Nullable Throwable error) {
+        long sizeBytes = uploads.stream().mapToLong(Upload::getSizeBytes).sum();
+        synchronized (this) {
+            inFlightCount--;
+            pendingBytes -= sizeBytes;
+            drainRate.recordEnd(timeSource.getMonotonicNanos(), error == null ? sizeBytes : 0);
+        }
+        for (Upload upload : uploads) {
+            if (error == null) {
+                upload.commit().complete(null);
+            } else {
+                upload.commit().completeExceptionally(error);
+            }
+        }
+        appendNextEntry();
+    }
+}

@@ -1,0 +1,32 @@
+package io.gridshed.region.readings.store;
+
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+
+/**
+ * The storage engine behind the readings state machine. It needs no durability of its own: it starts empty, and the
+ * log restores a snapshot and replays what follows. Any thread may call {@link #read}; only the apply thread calls the
+ * other methods.
+ */
+public interface ReadingStore extends AutoCloseable {
+    /** Stores {@code batch}, whose index exceeds all earlier ones. Blocks while the disk is behind. */
+    void add(LoggedBatch batch);
+
+    /** Adds the readings that match the query of {@code block} to it, in log order for each device and interval. */
+    void read(ReadingBlock block);
+
+    /** Deletes the readings of {@code partitions}, possibly later. */
+    void deletePartitions(Set<Long> partitions);
+
+    /** See {@link StateMachine#captureSnapshot}. */
+    StateMachine.Snapshot captureSnapshot();
+
+    /** See {@link StateMachine#restoreSnapshot}. */
+    void restoreSnapshot(Path directory) throws IOException;
+
+    @Override
+    void close();
+}

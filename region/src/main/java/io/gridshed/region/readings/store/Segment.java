@@ -1,0 +1,117 @@
+package io.gridshed.region.readings.store;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable, memory-mapped file with the readings that a range of log entries stored in one partition.
+ *
+ * <pre>
+ * file   = block... footer
+ * block  = a Zstandard frame with checksum, of the {@link BlockCodec} encoding of 256 devices; empty if they have none
+ * footer = offset(8)... partition(8) firstLogIndex(8) lastLogIndex(8) blockCount(4) formatVersion(4) crc32c(4)
+ * </pre>
+ *
+ * There is one more offset than blocks. The checksum covers the footer. Thread-safe until it is closed.
+ */
+final class Segment implements AutoCloseable {
+    static final int DEVICES_PER_BLOCK = 256;
+    static final int FORMAT_VERSION = 1;
+    static final int TRAILER_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
+
+    private static final ValueLayout.OfLong OFFSET_LAYOUT =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+    private final Path path;
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment content;
+    private final MemorySegment offsets;
+    private final Scope scope;
+    private final int blockCount;
+
+    /** What a segment covers. The log indexes are inclusive. */
+    record Scope(long partition, long firstLogIndex, long lastLogIndex) {
+        String getFileName() {
+            return partition + "-" + firstLogIndex + "-" + lastLogIndex + ".segment";
+        }
+    }
+
+    Segment(Path path) throws IOException {
+        this.path = path;
+        try (var channel = FileChannel.open(path)) {
+            content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            ByteBuffer trailer =
+                    content.asSlice(content.byteSize() - TRAILER_BYTES).asByteBuffer();
+            scope = new Scope(trailer.getLong(), trailer.getLong(), trailer.getLong());
+            blockCount = trailer.getInt();
+            int formatVersion = trailer.getInt();
+            offsets = content.asSlice(content.byteSize() - TRAILER_BYTES - (blockCount + 1L) * Long.BYTES);
+            byte[] footer = offsets.toArray(ValueLayout.JAVA_BYTE);
+            if (formatVersion != FORMAT_VERSION || trailer.getInt() != computeChecksum(footer)) {
+                throw new IOException("formatVersion=" + formatVersion + " or the footer checksum is wrong");
+            }
+        } catch (IOException | IndexOutOfBoundsException e) {
+            arena.close();
+            throw new IOException("Cannot open segment " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the checksum of {@code footer} without its last field. */
+    static int computeChecksum(byte[] footer) {
+        var checksum = new CRC32C();
+        checksum.update(footer, 0, footer.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    Scope getScope() {
+        return scope;
+    }
+
+    long getSizeBytes() {
+        return content.byteSize();
+    }
+
+    int getBlockCount() {
+        return blockCount;
+    }
+
+    /** Passes the readings of a device range to {@code consumer}, with some of the devices just below it. */
+    void scan(int firstDeviceIndex, int endDeviceIndex, Consumer<StoredReading> consumer) {
+        int endBlock = Math.min(blockCount, Math.ceilDiv(endDeviceIndex, DEVICES_PER_BLOCK));
+        for (int block = firstDeviceIndex / DEVICES_PER_BLOCK; block < endBlock; block++) {
+            openBlock(block).decodeUntil(endDeviceIndex, consumer);
+        }
+    }
+
+    /** Returns a decoder for {@code block}, which is empty beyond the last one. */
+    BlockCodec.Decoder openBlock(int block) {
+        long start = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block, blockCount));
+        long end = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block + 1, blockCount));
+        byte[] frame = content.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE);
+        try {
+            return new BlockCodec.Decoder(frame.length == 0 ? frame : Zstd.decompress(frame));
+        } catch (ZstdException e) {
+            throw new UncheckedIOException(new IOException("Segment " + path + " is corrupt in block=" + block, e));
+        }
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+}

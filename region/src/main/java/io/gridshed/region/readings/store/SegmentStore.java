@@ -1,0 +1,326 @@
+package io.gridshed.region.readings.store;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log-structured {@link ReadingStore}. Entries collect in a memtable, a flush thread sorts each full memtable into
+ * one segment per partition, and a compaction thread merges segments. A snapshot is a set of hard links.
+ */
+public final class SegmentStore implements ReadingStore {
+    public static final long DEFAULT_MEMTABLE_BYTES = 32L << 20;
+
+    private static final int MAX_PENDING_FLUSH_COUNT = 2;
+
+    private final Path directory;
+    private final ReadingGrid grid;
+    private final long memtableBytes;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final ExecutorService flushThread = createExecutor("readings-flush");
+
+    /** The only thread that removes segments. */
+    private final ExecutorService compactionThread = createExecutor("readings-compaction");
+
+    /** Held for reading while the segments of a view are in use, and for writing while segments are deleted. */
+    private final ReadWriteLock segmentLock = new ReentrantReadWriteLock();
+
+    private final Queue<CompletableFuture<Void>> pendingFlushes = new ArrayDeque<>();
+    private Memtable activeMemtable;
+    private int checkpointCount;
+    private volatile View view;
+    private volatile Set<Long> activePartitions = Set.of();
+    private volatile boolean isClosed;
+    private volatile @Nullable Throwable failure;
+
+    /** All readings, each in exactly one place. Both collections are in log order, and memtables are the newer. */
+    private record View(ImmutableListMultimap<Long, Segment> segmentsByPartition, List<Memtable> memtables) {}
+
+    @FunctionalInterface
+    private interface IoTask {
+        void run() throws IOException;
+    }
+
+    /**
+     * Creates an empty store. Deletes what {@code directory} holds, which must be on the file system of the snapshots.
+     *
+     * @param fatalErrorHandler called when a background write fails
+     */
+    public SegmentStore(Path directory, ReadingGrid grid, long memtableBytes, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        DurableFiles.deleteTree(directory);
+        this.directory = Files.createDirectories(directory);
+        this.grid = grid;
+        this.memtableBytes = memtableBytes;
+        this.fatalErrorHandler = fatalErrorHandler;
+        activeMemtable = new Memtable(grid);
+        view = new View(ImmutableListMultimap.of(), List.of(activeMemtable));
+    }
+
+    @Override
+    public void add(LoggedBatch batch) {
+        activeMemtable.add(batch);
+        if (activeMemtable.getSizeBytes() >= memtableBytes) {
+            startFlush();
+            while (pendingFlushes.size() > MAX_PENDING_FLUSH_COUNT) {
+                pendingFlushes.remove().join();
+            }
+        }
+    }
+
+    @Override
+    public void read(ReadingBlock block) {
+        ReadingQuery query = block.getQuery();
+        long firstInterval = grid.getInterval(query.startMillis());
+        long endInterval = firstInterval + block.getIntervalCount();
+        Consumer<StoredReading> consumer = reading -> addToBlock(block, firstInterval, reading);
+        segmentLock.readLock().lock();
+        try {
+            View current = view;
+            long lastPartition = grid.getPartition(endInterval - 1);
+            for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
+                for (Segment segment : current.segmentsByPartition().get(partition)) {
+                    if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
+                        segment.scan(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
+                    }
+                }
+            }
+            for (Memtable memtable : current.memtables()) {
+                memtable.scan(query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
+            }
+        } finally {
+            segmentLock.readLock().unlock();
+        }
+    }
+
+    @Override
+    public void deletePartitions(Set<Long> partitions) {
+        IoTask deletion = () -> replaceSegments(
+                view.segmentsByPartition().values().stream()
+                        .filter(segment ->
+                                partitions.contains(segment.getScope().partition()))
+                        .toList(),
+                List.of());
+        // Passing through the flush thread orders the deletion after snapshots that were captured earlier.
+        flushThread.execute(() -> {
+            var _ = submit(compactionThread, deletion);
+        });
+    }
+
+    @Override
+    public StateMachine.Snapshot captureSnapshot() {
+        startFlush();
+        Path checkpoint = directory.resolve("checkpoint-" + checkpointCount++);
+        // This runs before any later flush, so the segments then hold exactly the entries applied so far.
+        CompletableFuture<Void> linked = submit(flushThread, () -> linkSegments(checkpoint));
+        return target -> {
+            linked.join();
+            for (Path file : MoreFiles.listFiles(checkpoint)) {
+                Files.move(file, target.resolve(file.getFileName()));
+            }
+            Files.delete(checkpoint);
+        };
+    }
+
+    @Override
+    public void restoreSnapshot(Path snapshotDirectory) {
+        submit(flushThread, () -> {}).join();
+        pendingFlushes.clear();
+        activeMemtable = new Memtable(grid);
+        List<Memtable> memtables = List.of(activeMemtable);
+        submit(compactionThread, () -> {
+                    segmentLock.writeLock().lock();
+                    try {
+                        deleteSegments(view.segmentsByPartition().values());
+                        List<Segment> segments = new ArrayList<>();
+                        for (Path file : MoreFiles.listFiles(snapshotDirectory)) {
+                            segments.add(new Segment(Files.createLink(directory.resolve(file.getFileName()), file)));
+                        }
+                        publish(segments, memtables);
+                    } finally {
+                        segmentLock.writeLock().unlock();
+                    }
+                })
+                .join();
+    }
+
+    /** Returns the size of all segments. */
+    public long getDiskBytes() {
+        return view.segmentsByPartition().values().stream()
+                .mapToLong(Segment::getSizeBytes)
+                .sum();
+    }
+
+    public int getSegmentCount() {
+        return view.segmentsByPartition().size();
+    }
+
+    /** Stops background work. The log must have stopped calling this store. */
+    @Override
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        for (ExecutorService executor : List.of(flushThread, compactionThread)) {
+            executor.shutdownNow();
+            Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        }
+        segmentLock.writeLock().lock();
+        try {
+            view.segmentsByPartition().values().forEach(Segment::close);
+        } finally {
+            segmentLock.writeLock().unlock();
+        }
+    }
+
+    private static void addToBlock(ReadingBlock block, long firstInterval, StoredReading reading) {
+        long offset = reading.interval - firstInterval;
+        if (offset < 0
+                || offset >= block.getIntervalCount()
+                || reading.logIndex > block.getQuery().readingsIndex()
+                || reading.deviceIndex < block.getQuery().firstDeviceIndex()) {
+            return;
+        }
+        if (reading.kind == StoredReading.KIND_CORRECTION) {
+            block.addCorrection(reading.deviceIndex, (int) offset, reading.energyWattHours);
+        } else {
+            boolean isImpossible = reading.kind == StoredReading.KIND_IMPOSSIBLE;
+            block.addReading(
+                    reading.deviceIndex, (int) offset, reading.energyWattHours, reading.curtailedSeconds, isImpossible);
+        }
+    }
+
+    private void startFlush() {
+        Memtable full = activeMemtable;
+        activeMemtable = new Memtable(grid);
+        synchronized (this) {
+            view = new View(
+                    view.segmentsByPartition(),
+                    ImmutableList.copyOf(Iterables.concat(view.memtables(), List.of(activeMemtable))));
+        }
+        pendingFlushes.removeIf(flush -> flush.state() == Future.State.SUCCESS);
+        pendingFlushes.add(submit(flushThread, () -> flush(full)));
+    }
+
+    private void flush(Memtable memtable) throws IOException {
+        List<Segment> segments = memtable.writeSegments(directory);
+        activePartitions =
+                segments.stream().map(segment -> segment.getScope().partition()).collect(Collectors.toSet());
+        synchronized (this) {
+            publish(
+                    Iterables.concat(view.segmentsByPartition().values(), segments),
+                    view.memtables().stream()
+                            .filter(other -> !other.equals(memtable))
+                            .toList());
+        }
+        var _ = submit(compactionThread, this::compact);
+    }
+
+    /** Runs one merge and queues the next, so that deletions and restores need not wait for all of them. */
+    private void compact() throws IOException {
+        ImmutableListMultimap<Long, Segment> segments = view.segmentsByPartition();
+        List<Segment> inputs = segments.keySet().stream()
+                .map(partition ->
+                        Compaction.selectInputs(segments.get(partition), activePartitions.contains(partition)))
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        if (!inputs.isEmpty()) {
+            replaceSegments(inputs, List.of(Compaction.merge(inputs, directory, grid)));
+            var _ = submit(compactionThread, this::compact);
+        }
+    }
+
+    private void replaceSegments(List<Segment> removed, List<Segment> added) throws IOException {
+        synchronized (this) {
+            List<Segment> segments = new ArrayList<>(view.segmentsByPartition().values());
+            segments.removeAll(Set.copyOf(removed));
+            publish(Iterables.concat(segments, added), view.memtables());
+        }
+        deleteSegments(removed);
+    }
+
+    private synchronized void publish(Iterable<Segment> segments, List<Memtable> memtables) {
+        List<Segment> sorted = ImmutableList.sortedCopyOf(
+                Comparator.comparingLong(segment -> segment.getScope().firstLogIndex()), segments);
+        view = new View(Multimaps.index(sorted, segment -> segment.getScope().partition()), memtables);
+    }
+
+    private void deleteSegments(Collection<Segment> segments) throws IOException {
+        segmentLock.writeLock().lock();
+        try {
+            segments.forEach(Segment::close);
+        } finally {
+            segmentLock.writeLock().unlock();
+        }
+        for (Segment segment : segments) {
+            Files.delete(segment.getPath());
+        }
+    }
+
+    private void linkSegments(Path checkpoint) throws IOException {
+        Files.createDirectory(checkpoint);
+        segmentLock.readLock().lock();
+        try {
+            View current = view;
+            for (Segment segment : current.segmentsByPartition().values()) {
+                Files.createLink(checkpoint.resolve(segment.getPath().getFileName()), segment.getPath());
+            }
+        } finally {
+            segmentLock.readLock().unlock();
+        }
+    }
+
+    /** After one task has failed, all later ones fail too: a snapshot without that task's readings would lose them. */
+    private CompletableFuture<Void> submit(ExecutorService executor, IoTask task) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (failure != null) {
+                        throw new CompletionException(failure);
+                    }
+                    try {
+                        task.run();
+                    } catch (IOException | RuntimeException | Error e) {
+                        failure = e;
+                        if (!isClosed) {
+                            fatalErrorHandler.accept(e);
+                        }
+                        throw new CompletionException(e);
+                    }
+                },
+                executor);
+    }
+
+    private static ExecutorService createExecutor(String name) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+}
