@@ -12,7 +12,7 @@ import io.gridshed.protocol.session.FromNode;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the exchanges of a device's CoAP sessions: handshakes, syncs, retransmission and backoff. */
-final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.SessionLookup {
+final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** After this many failed attempts, a healthy standby becomes the primary. It costs one sync. */
     private static final int PROMOTION_FAILURE_COUNT = 2;
 
@@ -29,6 +29,9 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
     private final KeepaliveSchedule keepalives;
     private int nextHelloNumber;
 
+    /** Whether a redirect arrived after the last failure of a node, which shows that UDP works. */
+    private boolean isRedirected;
+
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
         this.core = core;
         this.connectionId = connectionId;
@@ -38,7 +41,8 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
         this.nextHelloNumber = core.runtime.random.nextInt(DeviceEndpoint.MAX_HELLO_NUMBER);
     }
 
-    long getNextDeadlineMillis() {
+    @Override
+    public long getNextDeadlineMillis() {
         long deadlineMillis = Long.MAX_VALUE;
         for (int index = 0; index < links.getCount(); index++) {
             deadlineMillis = Math.min(deadlineMillis, links.getLink(index).deadlineMillis);
@@ -46,14 +50,15 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
         return deadlineMillis;
     }
 
-    boolean isConnected() {
+    @Override
+    public boolean isConnected() {
         return links.getPrimary().isHealthy();
     }
 
     /** Returns whether every link has given up on a node since its last reply. */
     boolean hasFailedEverywhere() {
         for (int index = 0; index < links.getCount(); index++) {
-            if (links.getLink(index).failedNodeCount == 0) {
+            if (links.getLink(index).failedNodeCount == 0 || isRedirected) {
                 return false;
             }
         }
@@ -71,19 +76,19 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
         return link == null ? DeviceAgent.NOT_OUTSTANDING : link.findSentMillis(response.requestNumber());
     }
 
-    /** Syncs with every node at once and without backoff. The sessions are kept, so it takes one round trip. */
-    void restartExchanges(long nowMillis) {
+    /** The sessions are kept, so that it takes one round trip. */
+    @Override
+    public void restartExchanges(long nowMillis) {
         for (int index = 0; index < links.getCount(); index++) {
             NodeLink link = links.getLink(index);
-            link.failedAttemptCount = 0;
-            link.failedNodeCount = 0;
+            link.clearFailures();
             link.scheduleExchange(nowMillis);
         }
         keepalives.resetInterval(nowMillis);
     }
 
-    /** Syncs with the primary even if a sync is outstanding, because that one carries an outdated status. */
-    void reportStatus(long nowMillis) {
+    @Override
+    public void reportStatus(long nowMillis) {
         links.getPrimary().scheduleExchange(nowMillis);
     }
 
@@ -95,7 +100,7 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
     }
 
     @Override
-    public void sendUpload(ReadingChunk chunk, boolean isBacklog, long nowMillis) {
+    public void sendUpload(ReadingChunk chunk, boolean isBacklog) {
         NodeLink primary = links.getPrimary();
         DeviceSession session = primary.session;
         AgentRuntime runtime = core.runtime;
@@ -110,7 +115,8 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
         }
     }
 
-    void advanceTime(long nowMillis) {
+    @Override
+    public void advanceTime(long nowMillis) {
         // A timeout may reorder the links, so the scan restarts after each action.
         int index = 0;
         while (index < links.getCount()) {
@@ -185,6 +191,7 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
             links.promoteStandby(link, nowMillis);
         }
         if (link.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
+            isRedirected = false;
             links.replaceFailedNode(link, nowMillis);
         }
     }
@@ -251,8 +258,7 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
 
     private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
         roundTrip.addSample(nowMillis - sentMillis);
-        link.failedAttemptCount = 0;
-        link.failedNodeCount = 0;
+        link.clearFailures();
         int probeDelayMillis = link.probeDelayMillis;
         link.scheduleExchange(
                 probeDelayMillis > 0
@@ -264,6 +270,7 @@ final class CoapTransport implements ReadingUploader.Channel, DeviceEndpoint.Ses
     /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */
     private void followRedirect(NodeLink link, NodeList nodeList, long nowMillis) {
         long startMillis = link.failedNodeCount == 0 ? nowMillis : nowMillis + computeBackoffMillis(link);
+        isRedirected = true;
         core.setNodeList(nodeList);
         links.replaceAllNodes(link.failedNodeCount + 1, startMillis);
     }

@@ -1,6 +1,7 @@
 package io.gridshed.agent;
 
 import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.MqttClient;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.session.FromNode;
@@ -20,6 +21,8 @@ public final class DeviceAgent {
 
     private final DeviceCore core;
     private final CoapTransport coap;
+    private @Nullable MqttConnection mqtt;
+    private boolean usesCoap = true;
     private boolean isLinkUp = true;
 
     /**
@@ -45,6 +48,21 @@ public final class DeviceAgent {
         core.meter.resumeInterval(intervalStartMillis, startEnergyJoules);
     }
 
+    /**
+     * Lets the agent use MQTT while no node answers over UDP. It keeps trying UDP with backoff, and returns to it when
+     * it works. Call this or {@link #enableMqttOnly} at most once, before the first {@link #advanceTime}.
+     */
+    public MqttTransport enableMqttFallback(MqttClient client, long nowMillis) {
+        mqtt = new MqttConnection(core, client, nowMillis);
+        return new MqttTransport(this, core, mqtt);
+    }
+
+    /** Makes the agent use MQTT and send no datagrams. */
+    public MqttTransport enableMqttOnly(MqttClient client, long nowMillis) {
+        usesCoap = false;
+        return enableMqttFallback(client, nowMillis);
+    }
+
     /** Does all that is due. An early call is harmless; a late one delays the end of a curtailment. */
     public void advanceTime(long nowMillis) {
         core.advanceTime(nowMillis);
@@ -57,7 +75,9 @@ public final class DeviceAgent {
         if (!isLinkUp) {
             return deadlineMillis;
         }
-        return Math.min(deadlineMillis, Math.min(core.uploader.getNextDeadlineMillis(), coap.getNextDeadlineMillis()));
+        deadlineMillis = Math.min(deadlineMillis, core.uploader.getNextDeadlineMillis());
+        deadlineMillis = Math.min(deadlineMillis, getActiveTransport().getNextDeadlineMillis());
+        return usesCoap ? Math.min(deadlineMillis, coap.getNextDeadlineMillis()) : deadlineMillis;
     }
 
     /**
@@ -99,7 +119,7 @@ public final class DeviceAgent {
     public void setOptedOut(boolean isOptedOut, long nowMillis) {
         core.advanceTime(nowMillis);
         if (core.shadow.setOptedOut(isOptedOut, nowMillis)) {
-            coap.reportStatus(nowMillis);
+            getActiveTransport().reportStatus(nowMillis);
         }
         sendDueMessages(nowMillis);
     }
@@ -116,6 +136,9 @@ public final class DeviceAgent {
         isLinkUp = true;
         core.uploader.suspendUploads();
         coap.restartExchanges(nowMillis);
+        if (mqtt != null && mqtt.isStarted()) {
+            mqtt.restartExchanges(nowMillis);
+        }
         sendDueMessages(nowMillis);
     }
 
@@ -129,13 +152,28 @@ public final class DeviceAgent {
 
     /** Returns whether the last exchange with the primary node succeeded. */
     public boolean isConnected() {
-        return isLinkUp && coap.isConnected();
+        return isLinkUp && getActiveTransport().isConnected();
     }
 
     private void sendDueMessages(long nowMillis) {
-        if (isLinkUp) {
-            core.uploader.advanceTime(nowMillis, coap);
+        if (!isLinkUp) {
+            return;
+        }
+        core.uploader.advanceTime(nowMillis, getActiveTransport());
+        if (usesCoap) {
             coap.advanceTime(nowMillis);
         }
+        if (mqtt != null) {
+            if (mqtt.isStarted() && coap.isConnected()) {
+                mqtt.stopConnecting();
+            } else if (!mqtt.isStarted() && (!usesCoap || coap.hasFailedEverywhere())) {
+                mqtt.restartExchanges(nowMillis);
+            }
+            mqtt.advanceTime(nowMillis);
+        }
+    }
+
+    private Transport getActiveTransport() {
+        return mqtt != null && mqtt.isStarted() ? mqtt : coap;
     }
 }

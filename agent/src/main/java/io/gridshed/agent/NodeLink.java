@@ -4,10 +4,8 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.session.DeviceSession;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a device's CoAP session with one node, and of its one outstanding hello or sync. */
-final class NodeLink {
-    private static final int NO_ATTEMPT = -1;
-
+/** A device's CoAP session with one node. Its outstanding request is a hello or a sync. */
+final class NodeLink extends Exchange {
     NodeAddress node;
     int sessionNumber;
 
@@ -15,23 +13,8 @@ final class NodeLink {
     @Nullable
     DeviceSession session;
 
-    /** When the next attempt is sent: a keepalive, or the retransmission of an outstanding attempt. */
-    long deadlineMillis;
-
-    /** Consecutive timeouts and refusals at this node. */
-    int failedAttemptCount;
-
-    /** Consecutive nodes that this link has given up on. */
-    int failedNodeCount;
-
     /** The probe that the last sync asked for, or 0. */
     int probeDelayMillis;
-
-    // The reply to the attempt before the last is still accepted, so that a spurious timeout delays nothing.
-    private int lastNumber = NO_ATTEMPT;
-    private int previousNumber = NO_ATTEMPT;
-    private long lastSentMillis;
-    private long previousSentMillis;
 
     NodeLink(NodeAddress node) {
         this.node = node;
@@ -42,34 +25,9 @@ final class NodeLink {
         return session != null && session.isEstablished() && failedAttemptCount == 0 && failedNodeCount == 0;
     }
 
-    boolean isAwaitingReply() {
-        return lastNumber != NO_ATTEMPT;
-    }
-
-    void recordAttempt(int number, long nowMillis) {
-        previousNumber = lastNumber;
-        previousSentMillis = lastSentMillis;
-        lastNumber = number;
-        lastSentMillis = nowMillis;
-    }
-
-    /** Returns when the outstanding attempt with this number was sent, or {@link DeviceAgent#NOT_OUTSTANDING}. */
-    long findSentMillis(int number) {
-        if (number == lastNumber) {
-            return lastSentMillis;
-        }
-        return number == previousNumber ? previousSentMillis : DeviceAgent.NOT_OUTSTANDING;
-    }
-
-    long getLastSentMillis() {
-        return lastSentMillis;
-    }
-
-    /** Ends the exchange, so that no further reply to it is accepted, and schedules the next. */
+    @Override
     void scheduleExchange(long startMillis) {
-        lastNumber = NO_ATTEMPT;
-        previousNumber = NO_ATTEMPT;
+        super.scheduleExchange(startMillis);
         probeDelayMillis = 0;
-        deadlineMillis = startMillis;
     }
 }

@@ -10,13 +10,6 @@ import io.gridshed.protocol.message.UploadReply;
  * evenly spread over the fleet as keepalives are.
  */
 final class ReadingUploader {
-    /** How the uploader reaches the device's primary node. */
-    interface Channel {
-        void sendUpload(ReadingChunk chunk, boolean isBacklog, long nowMillis);
-
-        /** Asks for a sync, whose reply renews the credit. */
-        void requestSync(long nowMillis);
-    }
 
     /** An upload waits for a commit, and is not urgent, so its timeout is longer than a sync's. */
     private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
@@ -76,7 +69,7 @@ final class ReadingUploader {
         deadlineMillis = Long.MAX_VALUE;
     }
 
-    void advanceTime(long nowMillis, Channel channel) {
+    void advanceTime(long nowMillis, Transport transport) {
         if (nowMillis < deadlineMillis) {
             return;
         }
@@ -86,14 +79,14 @@ final class ReadingUploader {
             suspendUploads();
         } else if (isBacklog && creditReadingCount == 0) {
             suspendUploads();
-            channel.requestSync(nowMillis);
+            transport.requestSync(nowMillis);
         } else {
             ReadingChunk chunk =
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             deadlineMillis = nowMillis + (INITIAL_TIMEOUT_MILLIS << attemptCount);
             attemptCount++;
-            channel.sendUpload(chunk, isBacklog, nowMillis);
+            transport.sendUpload(chunk, isBacklog);
         }
     }
 }

@@ -1,0 +1,102 @@
+package io.gridshed.protocol.mqtt;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncRequest;
+
+/** The JSON form of the messages that a device publishes. */
+final class UplinkJson {
+    private static final Reading BEFORE_FIRST_READING = new Reading(0, 0, 0, SequenceNumber.ZERO);
+
+    private UplinkJson() {}
+
+    static ObjectNode encodeStatus(DeviceStatus status) {
+        return JsonFields.createObject()
+                .put("epoch", status.appliedSequenceNumber().epoch())
+                .put("index", status.appliedSequenceNumber().index())
+                .put("is_curtailing", status.isCurtailing())
+                .put("is_opted_out", status.isOptedOut())
+                .put("opt_out_counter", status.optOutCounter())
+                .put("energy_j", status.energyJoules())
+                .put("uptime_ms", status.uptimeMillis())
+                .put("power_w", status.powerWatts());
+    }
+
+    /** The measurements have no default, because a missing measurement must not count as zero load. */
+    static DeviceStatus decodeStatus(JsonFields json) {
+        return new DeviceStatus(
+                new SequenceNumber(json.getLong("epoch"), json.getLong("index")),
+                json.getFlag("is_curtailing"),
+                json.getFlag("is_opted_out"),
+                json.getInt("opt_out_counter", 0),
+                json.getLong("energy_j"),
+                json.getLong("uptime_ms"),
+                json.getInt("power_w"));
+    }
+
+    static ObjectNode encodeSync(Uplink.Sync sync) {
+        SyncRequest request = sync.request();
+        return encodeStatus(request.status())
+                .put("request_id", sync.requestId())
+                .put("round_trip_ms", request.roundTripMillis())
+                .put("buffered_reading_count", request.bufferedReadingCount())
+                .put("node_list_version", Integer.toUnsignedLong(request.nodeListVersion()));
+    }
+
+    static Uplink.Sync decodeSync(JsonFields json) {
+        return new Uplink.Sync(
+                json.getInt("request_id", 0),
+                new SyncRequest(
+                        decodeStatus(json),
+                        true,
+                        json.getInt("round_trip_ms", 0),
+                        json.getInt("buffered_reading_count", 0),
+                        (int) json.getLong("node_list_version", 0),
+                        0));
+    }
+
+    static ObjectNode encodeChunk(ReadingChunk chunk) {
+        ObjectNode json = JsonFields.createObject()
+                .put("interval_s", chunk.getIntervalSeconds())
+                .put("first_interval_start_ms", chunk.getFirstIntervalStartMillis());
+        ArrayNode readings = json.putArray("readings");
+        Reading previous = BEFORE_FIRST_READING;
+        for (Reading reading : chunk.toReadings()) {
+            ObjectNode element = readings.addObject().put("energy_wh", reading.energyWattHours());
+            if (reading.curtailedSeconds() != 0) {
+                element.put("curtailed_s", reading.curtailedSeconds());
+            }
+            SequenceNumber applied = reading.appliedSequenceNumber();
+            if (!applied.equals(previous.appliedSequenceNumber())) {
+                element.put("epoch", applied.epoch()).put("index", applied.index());
+            }
+            previous = reading;
+        }
+        return json;
+    }
+
+    /** Takes as many readings as fit one chunk. The reply's count tells the device where to continue. */
+    static ReadingChunk decodeChunk(JsonFields json) {
+        int intervalSeconds = json.getInt("interval_s");
+        var builder = new ReadingChunk.Builder(intervalSeconds);
+        long intervalStartMillis = json.getLong("first_interval_start_ms");
+        long epoch = 0;
+        long index = 0;
+        for (JsonNode element : json.getArray("readings")) {
+            var reading = new JsonFields(element);
+            epoch = reading.getLong("epoch", epoch);
+            index = reading.getLong("index", index);
+            int energyWattHours = reading.getInt("energy_wh");
+            if (!builder.tryAdd(intervalStartMillis, energyWattHours, reading.getInt("curtailed_s", 0), epoch, index)) {
+                break;
+            }
+            intervalStartMillis += intervalSeconds * 1000L;
+        }
+        return builder.build();
+    }
+}
