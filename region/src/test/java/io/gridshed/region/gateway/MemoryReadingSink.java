@@ -1,0 +1,52 @@
+package io.gridshed.region.gateway;
+
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.ReadingChunk;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** A reading store in memory that can be made to fail its commits or to grant no credit. */
+final class MemoryReadingSink implements ReadingSink {
+    volatile boolean isFailing;
+    volatile long backlogCreditBytes = 1 << 20;
+
+    private record ReadingKey(int deviceIndex, long intervalStartMillis) {}
+
+    private final Map<ReadingKey, Priority> readings = new ConcurrentHashMap<>();
+    private final Executor commitExecutor;
+
+    MemoryReadingSink(Executor commitExecutor) {
+        this.commitExecutor = commitExecutor;
+    }
+
+    @Override
+    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+        return CompletableFuture.runAsync(() -> commitBatch(batch, priority), commitExecutor);
+    }
+
+    @Override
+    public long getBacklogCreditBytes() {
+        return backlogCreditBytes;
+    }
+
+    boolean hasReading(int deviceIndex, long intervalStartMillis) {
+        return readings.containsKey(new ReadingKey(deviceIndex, intervalStartMillis));
+    }
+
+    long countReadings(Priority priority) {
+        return readings.values().stream().filter(priority::equals).count();
+    }
+
+    private void commitBatch(ReadingBatch batch, Priority priority) {
+        if (isFailing) {
+            throw new IllegalStateException("The readings log is unavailable");
+        }
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> ReadingChunk.parse(bytes, offset, length)
+                .toReadings()
+                .forEach(reading ->
+                        readings.putIfAbsent(new ReadingKey(deviceIndex, reading.intervalStartMillis()), priority)));
+    }
+}

@@ -1,0 +1,66 @@
+package io.gridshed.region.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.agent.AgentSettings;
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.core.readings.ReadingSink.Priority;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All durations are simulated time. */
+class UploadTest {
+    private static final int DEVICE_COUNT = 40;
+
+    private final SimulatedCell cell = new SimulatedCell(DEVICE_COUNT, AgentSettings.DEFAULTS, Map.of());
+
+    @ParameterizedTest
+    @CsvSource({"3,CURRENT", "576,BACKLOG"})
+    void acknowledgesReadingsOnlyAfterCommit(int readingCount, Priority priority) {
+        bufferReadings(readingCount);
+        cell.lossProbability = 0.05;
+        cell.readings.isFailing = true;
+        cell.runFor(20_000);
+        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.isEmpty());
+
+        cell.readings.isFailing = false;
+        cell.runFor(60_000);
+
+        assertThat(cell.readings.countReadings(priority)).isEqualTo((long) DEVICE_COUNT * readingCount);
+        for (TestDevice device : cell.devices) {
+            assertThat(device.acknowledgedIntervalStarts)
+                    .hasSize(readingCount)
+                    .allMatch(startMillis -> cell.readings.hasReading(device.deviceIndex, startMillis));
+        }
+    }
+
+    @Test
+    void devicesSendNoBacklogWithoutCreditAndReturnWhenThereIsSome() {
+        bufferReadings(576);
+        cell.readings.backlogCreditBytes = 0;
+        cell.runFor(10_000);
+        assertThat(cell.requests).noneMatch(request -> request.kind() == MessageKind.BACKLOG_UPLOAD);
+
+        cell.readings.backlogCreditBytes = 1 << 20;
+        cell.runFor(6000);
+
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
+    }
+
+    @Test
+    void admitsDevicesInProportionToCredit() {
+        bufferReadings(576);
+        cell.readings.backlogCreditBytes = 100;
+
+        cell.runFor(1000);
+
+        assertThat(cell.devices.stream().filter(device -> !device.acknowledgedIntervalStarts.isEmpty()))
+                .hasSizeBetween(1, 6);
+    }
+
+    private void bufferReadings(int readingCount) {
+        cell.devices.forEach(device -> device.bufferReadings(readingCount, cell.clock.getEpochMillis()));
+    }
+}
