@@ -1,0 +1,33 @@
+package io.gridshed.core.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class IntColumnTest {
+    private final IntColumn column = new IntColumn();
+
+    @Test
+    void returnsZeroForUnsetElements() {
+        column.setValue(100_000, 7);
+        column.setValue(3, 8);
+
+        assertThat(column.getValue(100_000)).isEqualTo(7);
+        assertThat(column.getValue(3 + (1 << 14))).isZero();
+        assertThat(column.getValue(5_000_000)).isZero();
+        assertThat(column.getValue(-1)).isZero();
+    }
+
+    @Test
+    void isolatesSnapshotFromLaterWrites() {
+        column.setValue(5, 1);
+        IntColumn snapshot = column.createSnapshot();
+
+        column.setValue(5, 2);
+        snapshot.setValue(6, 3);
+
+        assertThat(snapshot.getValue(5)).isEqualTo(1);
+        assertThat(column.getValue(5)).isEqualTo(2);
+        assertThat(column.getValue(6)).isZero();
+    }
+}

@@ -1,0 +1,211 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.END_MILLIS;
+import static io.gridshed.core.region.RegionFixture.RESTORE_WINDOW_MILLIS;
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createExemption;
+import static io.gridshed.core.region.RegionFixture.createRegion;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.DesiredState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class EventLifecycleTest {
+    private static final int DEVICE_COUNT = 1000;
+    private static final long MINUTE_MILLIS = 60_000;
+
+    private final RegionFixture region = createRegion(1, DEVICE_COUNT);
+    private final RoaringBitmap reportedDevices = new RoaringBitmap();
+
+    @BeforeEach
+    void curtailAllDevices() {
+        region.startEvent("E1", region.streamDeviceIndexes().toArray());
+        region.state.addListener(new RegionListener() {
+            @Override
+            public void handleShadowChange(RoaringBitmap deviceIndexes) {
+                reportedDevices.or(deviceIndexes);
+            }
+        });
+    }
+
+    @Test
+    void staggersLeasesBetweenTenAndFifteenMinutes() {
+        assertSpreadEvenly(getExpiries(), START_MILLIS + 10 * MINUTE_MILLIS, 5 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void renewsLeasesWithoutNewCommand() {
+        long commandIndex = region.state.getShadows().getCommandIndex(0);
+        DesiredState first = region.getDesiredState(0);
+        assertThat(region.state.isWorkDue(START_MILLIS + 3 * MINUTE_MILLIS - 1)).isFalse();
+
+        region.advanceBy(ControlTiming.RENEWAL_INTERVAL);
+
+        DesiredState renewed = region.getDesiredState(0);
+        assertThat(renewed.expiresAtMillis()).isEqualTo(first.expiresAtMillis() + 3 * MINUTE_MILLIS);
+        assertThat(renewed.sequenceNumber()).isGreaterThan(first.sequenceNumber());
+        assertThat(region.state.getShadows().getCommandIndex(0)).isEqualTo(commandIndex);
+        assertThat(reportedDevices).isEmpty();
+        for (DesiredState issued : List.of(first, renewed)) {
+            assertThat(region.getEvent("E1")
+                            .getExpiryMillis(0, issued.sequenceNumber().index()))
+                    .isEqualTo(issued.expiresAtMillis());
+        }
+    }
+
+    @Test
+    void restoresDevicesOverWindowThenFinishes() {
+        region.advanceTo(END_MILLIS);
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_RESTORING);
+        // The window is longer than a lease, so renewals must continue within it.
+        region.advanceTo(END_MILLIS + 10 * MINUTE_MILLIS);
+        assertSpreadEvenly(getExpiries(), END_MILLIS, RESTORE_WINDOW_MILLIS);
+
+        region.advanceTo(END_MILLIS + RESTORE_WINDOW_MILLIS);
+
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
+        assertThat(region.getCurtailedDevices()).isEmpty();
+        assertThat(region.state.isWorkDue(Long.MAX_VALUE - 1)).isFalse();
+    }
+
+    @Test
+    void keepsDesiredStatesWhenOnlyTargetIsAmended() {
+        List<DesiredState> before = region.getDesiredStates();
+
+        region.deliverEvent(createSpec("E1", 2).setTargetWatts(5));
+
+        assertThat(region.getDesiredStates()).isEqualTo(before);
+        assertThat(region.getEvent("E1").getSpec().getTargetWatts()).isEqualTo(5);
+    }
+
+    @Test
+    void pushesEarlierEndToAllDevices() {
+        region.deliverEvent(
+                createSpec("E1", 2).setEndMillis(START_MILLIS + MINUTE_MILLIS).setRestoreWindowMillis(0));
+
+        assertThat(getExpiries()).containsOnly(START_MILLIS + MINUTE_MILLIS);
+        assertThat(reportedDevices.getCardinality()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    void postponesDevicesWhenStartIsAmended() {
+        region.deliverEvent(createSpec("E1", 2)
+                .setStartMillis(START_MILLIS + 5 * MINUTE_MILLIS)
+                .setRampInMillis(MINUTE_MILLIS));
+
+        assertThat(region.getDesiredState(0).notBeforeMillis()).isEqualTo(START_MILLIS + 4 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void releasesDevicesThatLeaveAmendedScope() {
+        region.deliverEvent(createSpec("E1", 2)
+                .setEndMillis(END_MILLIS + 1)
+                .setScope(EventScope.newBuilder().addFeeders("f1")));
+
+        assertThat(region.getCurtailedDevices()).hasSize(DEVICE_COUNT / 2).allMatch(index -> index % 2 == 1);
+    }
+
+    @Test
+    void ignoresOlderRevision() {
+        region.deliverEvent(createSpec("E1", 3).setTargetWatts(3));
+        region.deliverEvent(createSpec("E1", 2).setTargetWatts(2));
+
+        assertThat(region.getEvent("E1").getSpec().getTargetWatts()).isEqualTo(3);
+    }
+
+    @Test
+    void ignoresAmendAfterCancel() {
+        region.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
+        region.deliverEvent(createSpec("E1", 3));
+
+        assertThat(region.getEvent("E1").isRunning()).isFalse();
+        assertThat(region.getCurtailedDevices()).isEmpty();
+        assertThat(reportedDevices.getCardinality()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    void leavesTombstoneForUnknownEvent() {
+        region.deliverEvent(EventSpec.newBuilder().setEventId("E2").setIsCancelled(true));
+        region.deliverEvent(createSpec("E2", 1).setPriority(1));
+
+        assertThat(region.addDevices("E2", 0).getRejection()).isEqualTo(Rejection.REJECTION_EVENT_NOT_RUNNING);
+    }
+
+    @Test
+    void rampsCancelAndLetsOnlyShorterRampChangeIt() {
+        cancelWithRamp(2, 10 * MINUTE_MILLIS);
+        List<Long> firstTimes = getReleaseTimes();
+        assertSpreadEvenly(firstTimes, START_MILLIS, 10 * MINUTE_MILLIS);
+        region.advanceBy(Duration.ofMinutes(4));
+
+        cancelWithRamp(2, 10 * MINUTE_MILLIS);
+        assertThat(getReleaseTimes()).isEqualTo(firstTimes);
+        cancelWithRamp(3, MINUTE_MILLIS);
+        assertThat(getReleaseTimes())
+                .zipSatisfy(firstTimes, (second, first) -> assertThat(second).isLessThanOrEqualTo(first))
+                .allMatch(timeMillis -> timeMillis < START_MILLIS + 5 * MINUTE_MILLIS);
+
+        region.advanceBy(Duration.ofMinutes(1));
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
+        assertThat(region.getEvent("E1").getCancelMillis()).isEqualTo(START_MILLIS);
+    }
+
+    @Test
+    void releasesExemptDeviceAtOnceDuringRamp() {
+        cancelWithRamp(2, 10 * MINUTE_MILLIS);
+
+        region.addRestriction(createExemption("x", "d0"));
+
+        assertThat(region.getDesiredState(0).action()).isEqualTo(Action.RELEASE);
+    }
+
+    @Test
+    void issuesNoLaterLeaseWhileElapsedTimeIsInDoubt() {
+        List<Long> expiries = getExpiries();
+        region.applyEntry(
+                entry -> entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(true)));
+        region.releaseDevices("E1", 0);
+
+        region.advanceBy(Duration.ofMinutes(5));
+        region.addDevices("E1", 0);
+        assertThat(getExpiries()).isEqualTo(expiries);
+
+        region.advanceBy(Duration.ofMinutes(10));
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
+    }
+
+    private void cancelWithRamp(int revision, long rampMillis) {
+        region.deliverEvent(createSpec("E1", revision).setIsCancelled(true).setCancelRampMillis(rampMillis));
+    }
+
+    private List<Long> getExpiries() {
+        return region.getDesiredStates().stream()
+                .map(DesiredState::expiresAtMillis)
+                .toList();
+    }
+
+    private List<Long> getReleaseTimes() {
+        return region.getDesiredStates().stream()
+                .map(state -> ((Action.Release) state.action()).releaseAtMillis())
+                .toList();
+    }
+
+    private static void assertSpreadEvenly(List<Long> times, long startMillis, long windowMillis) {
+        assertThat(times).allMatch(time -> time >= startMillis && time < startMillis + windowMillis);
+        int[] countByFifth = new int[5];
+        times.forEach(time -> countByFifth[(int) ((time - startMillis) * 5 / windowMillis)]++);
+        assertThat(Arrays.stream(countByFifth)).allMatch(count -> count > 150 && count < 250);
+    }
+}

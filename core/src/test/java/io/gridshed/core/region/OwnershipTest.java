@@ -1,0 +1,177 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createDevice;
+import static io.gridshed.core.region.RegionFixture.createEpoch;
+import static io.gridshed.core.region.RegionFixture.createExemption;
+import static io.gridshed.core.region.RegionFixture.createRegion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.SetKeyGenerations;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.protocol.message.ComfortLimit;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest {
+    private final RegionFixture source = createRegion(5, 3);
+    private final RegionFixture destination = createRegion(2, 0);
+
+    @Test
+    void refusesEnrollmentUntilOwnCellGetsEpoch() {
+        var rebuilt = new RegionFixture();
+        rebuilt.applyEntry(entry -> entry.setInitializeCellId("rebuilt"));
+
+        assertThat(rebuilt.applyChange(change -> change.setSetEpoch(createEpoch(5)))
+                        .getRejection())
+                .isEqualTo(Rejection.REJECTION_WRONG_CELL);
+        assertThat(rebuilt.enrollDevices(List.of(createDevice(0).build())).getRejection())
+                .isEqualTo(Rejection.REJECTION_NO_EPOCH);
+    }
+
+    @Test
+    void refusesWholeBatchWithOneInvalidRecord() {
+        ControlResult result = source.enrollDevices(List.of(
+                createDevice(3).build(), createDevice(4).setDeviceType(9).build()));
+
+        assertThat(result.getDetail()).isEqualTo("device_type=9 is outside 0..3");
+        assertThat(source.state.getRegistry().getDeviceCount()).isEqualTo(3);
+    }
+
+    @Test
+    void ignoresLateChangeFromDeposedCenterLeader() {
+        source.enrollDevices(List.of(createDevice(0).setRatedWatts(2000).build()));
+        source.centerSequence -= 2;
+
+        ControlResult result = source.enrollDevices(List.of(createDevice(0).build()));
+
+        assertThat(result.getRejection()).isEqualTo(Rejection.REJECTION_NONE);
+        assertThat(source.state.getRegistry().getRatedWatts(0)).isEqualTo(2000);
+    }
+
+    @Test
+    void releasesCurtailedDeviceOnlyIfUpdateChangesItsCommand() {
+        source.startEvent("E1", 0, 1, 2);
+
+        source.enrollDevices(List.of(
+                createDevice(0).setComfortMaximumTenths(260).build(),
+                createDevice(1).setRatedWatts(5).build(),
+                createDevice(2).build()));
+
+        assertThat(source.getCurtailedDevices()).containsExactly(1, 2);
+        source.addDevices("E1", 0);
+        assertThat(source.getDesiredState(0).comfortLimit()).isEqualTo(new ComfortLimit(0, 260));
+    }
+
+    @Test
+    void neverLowersKeyGeneration() {
+        source.applyChange(change -> change.setSetKeyGenerations(
+                SetKeyGenerations.newBuilder().addDeviceIds("d0").addKeyGenerations(3)));
+        source.enrollDevices(List.of(createDevice(0).setKeyGeneration(1).build()));
+
+        assertThat(source.state.getRegistry().getKeyGeneration(0)).isEqualTo(3);
+    }
+
+    @Test
+    void movesRestrictionsAndUsageWithDevices() {
+        source.startEvent("E1", 0, 1, 2);
+        source.addRestriction(createExemption("x", "d0"));
+        source.reportOptOut(1, 4, true);
+        source.advanceBy(Duration.ofSeconds(10));
+
+        List<TransferRecord> records = releaseDevices(source, "south", "d0", "d1", "d2");
+        adoptDevices(destination, 6, records);
+        destination.startEvent("E1", 0, 1, 2);
+
+        assertThat(source.getCurtailedDevices()).isEmpty();
+        assertThat(source.state.getRegistry().getDestinationRegion(2)).isEqualTo("south");
+        assertThat(destination.getCurtailedDevices()).containsExactly(2);
+        assertThat(destination.getDesiredState(0).sequenceNumber())
+                .isGreaterThan(source.getDesiredState(0).sequenceNumber());
+        DeviceRegistry registry = destination.state.getRegistry();
+        assertThat(registry.getOptOutCounter(1)).isEqualTo(4);
+        assertThat(registry.getSeasonEventCount(2)).isEqualTo(2);
+        assertThat(registry.getLastReleaseMillis(2)).isEqualTo(START_MILLIS + 10_000);
+    }
+
+    @Test
+    void refusesAdoptionUnderEpochDrawnBeforeRelease() {
+        ControlResult result = adoptDevices(destination, 5, releaseDevices(source, "south", "d0"));
+
+        assertThat(result.getRejection()).isEqualTo(Rejection.REJECTION_STALE_EPOCH);
+        assertThat(destination.state.getRegistry().getDeviceCount()).isZero();
+    }
+
+    @Test
+    void returnsSameRecordsForRepeatedRelease() {
+        List<TransferRecord> records = releaseDevices(source, "south", "d0");
+        source.advanceBy(Duration.ofSeconds(10));
+        source.centerSequence--;
+
+        assertThat(releaseDevices(source, "south", "d0")).hasSize(1).isEqualTo(records);
+    }
+
+    @Test
+    void givesEachIntervalToOneOwnerAcrossMoveAndReturn() {
+        source.nowMillis = START_MILLIS + 100;
+        adoptDevices(destination, 6, releaseDevices(source, "south", "d0"));
+        destination.nowMillis = START_MILLIS + 200;
+        adoptDevices(source, 7, releaseDevices(destination, "north", "d0"));
+
+        for (long offsetMillis : new long[] {-1000, 99, 100, 199, 200, 1000}) {
+            boolean isAway = offsetMillis >= 100 && offsetMillis < 200;
+            assertThat(source.state.getRegistry().isOwnedAt(0, START_MILLIS + offsetMillis))
+                    .isEqualTo(!isAway);
+            assertThat(destination.state.getRegistry().isOwnedAt(0, START_MILLIS + offsetMillis))
+                    .isEqualTo(isAway);
+        }
+    }
+
+    @Test
+    void reenrollsRemovedDeviceOnlyByAdoption() {
+        List<TransferRecord> records = releaseDevices(source, "", "d1");
+
+        assertThat(source.enrollDevices(List.of(createDevice(1).build())).getSkippedDeviceIdsList())
+                .containsExactly("d1");
+        adoptDevices(source, 6, records);
+
+        assertThat(source.state.getRegistry().isOwned(1)).isTrue();
+        assertThat(source.getDesiredState(1).sequenceNumber().epoch()).isEqualTo(6);
+    }
+
+    @Test
+    void dispatchesNothingUntilRebuildFinishes() {
+        source.startEvent("E1", 0);
+
+        source.applyChange(change -> change.setSetEpoch(createEpoch(9).setIsRebuild(true)));
+
+        assertThat(source.getDesiredStates())
+                .allMatch(state ->
+                        !state.isCurtailment() && state.sequenceNumber().epoch() == 9);
+        assertThat(source.addDevices("E1", 1).getRejection()).isEqualTo(Rejection.REJECTION_REBUILDING);
+        source.applyChange(change -> change.setFinishRebuild(FinishRebuild.getDefaultInstance()));
+        assertThat(source.addDevices("E1", 1).getAddedCount()).isEqualTo(1);
+    }
+
+    private static List<TransferRecord> releaseDevices(
+            RegionFixture region, String destinationRegion, String... deviceIds) {
+        return region.applyChange(change -> change.setReleaseDevices(ReleaseDevices.newBuilder()
+                        .addAllDeviceIds(List.of(deviceIds))
+                        .setDestinationRegion(destinationRegion)))
+                .getTransferRecordsList();
+    }
+
+    @CanIgnoreReturnValue
+    private static ControlResult adoptDevices(RegionFixture region, long epoch, List<TransferRecord> records) {
+        return region.applyChange(change ->
+                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(epoch).addAllRecords(records)));
+    }
+}

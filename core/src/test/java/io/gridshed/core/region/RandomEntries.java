@@ -1,0 +1,189 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.createDevice;
+import static io.gridshed.core.region.RegionFixture.createEpoch;
+import static io.gridshed.core.region.RegionFixture.createExemption;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+
+import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RemoveRestrictions;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.region.proto.RevokeTokens;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Draws control entries of every kind over few devices and events, so that they conflict often. */
+final class RandomEntries {
+    static final int DEVICE_COUNT = 12;
+
+    private final Random random;
+    private final RegionFixture region;
+    private final List<TransferRecord> transferRecords = new ArrayList<>();
+    private int firstEventNumber;
+
+    RandomEntries(Random random, RegionFixture region) {
+        this.random = random;
+        this.region = region;
+    }
+
+    /** Returns the next entry for the region's present state. Some rounds are stale. */
+    ControlEntry drawEntry() {
+        region.nowMillis += random.nextInt(40_000);
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(region.nowMillis - random.nextInt(1000));
+        switch (random.nextInt(12)) {
+            case 0, 1 -> entry.setEventSpec(drawSpec());
+            case 2, 3 ->
+                entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(random.nextInt(30) == 0));
+            case 4 -> entry.setLocalOptOuts(drawOptOuts());
+            case 5, 6 -> entry.setRegistryChange(drawRegistryChange());
+            case 7 -> entry.setLocalAction(drawLocalAction());
+            default -> entry.setRound(drawRound());
+        }
+        return entry.build();
+    }
+
+    void recordResult(ControlResult result) {
+        transferRecords.addAll(result.getTransferRecordsList());
+        if (region.state
+                        .findEvent("E" + firstEventNumber)
+                        .filter(event -> !event.isRunning())
+                        .isPresent()
+                && random.nextInt(4) == 0) {
+            firstEventNumber++;
+        }
+    }
+
+    private EventSpec.Builder drawSpec() {
+        String eventId = drawEventId();
+        int revision = region.state
+                .findEvent(eventId)
+                .map(event -> event.getSpec().getRevision())
+                .orElse(1);
+        return createSpec(eventId, revision + random.nextInt(2))
+                .setStartMillis(region.nowMillis + random.nextInt(2) * 60_000L)
+                .setEndMillis(region.nowMillis + 60_000 + random.nextInt(1_200_000))
+                .setRestoreWindowMillis(random.nextInt(3) * 100_000L)
+                .setPriority(random.nextInt(3))
+                .setScope(EventScope.newBuilder().addAllFeeders(random.nextInt(4) == 0 ? List.of("f0") : List.of()))
+                .setActions(ActionSettings.newBuilder().setCyclingOffPercent(random.nextInt(100)))
+                .setIsCancelled(random.nextInt(6) == 0)
+                .setCancelRampMillis(random.nextInt(3) * 100_000L);
+    }
+
+    private RoundEntry.Builder drawRound() {
+        String eventId = drawEventId();
+        if (region.state.findEvent(eventId).isEmpty()) {
+            return RoundEntry.newBuilder().setEventId(eventId);
+        }
+        RoundEntry.Builder round = region.planRound(eventId, drawDevices(8), drawDevices(2));
+        return random.nextInt(10) == 0 ? round.setEventRevision(1) : round;
+    }
+
+    private LocalOptOutEntry.Builder drawOptOuts() {
+        LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
+        for (int count = 0; count < 3; count++) {
+            int deviceIndex = random.nextInt(DEVICE_COUNT);
+            optOuts.addDeviceIndexes(deviceIndex)
+                    .addCounters(region.state.getRegistry().getOptOutCounter(deviceIndex) + random.nextInt(3))
+                    .addIsOptedOut(random.nextInt(4) == 0);
+        }
+        return optOuts;
+    }
+
+    private RegistryChange.Builder drawRegistryChange() {
+        RegistryChange.Builder change = RegistryChange.newBuilder().setCenterSequence(++region.centerSequence);
+        long newEpoch = region.state.getEpoch() + 1;
+        if (region.state.getHeader().getIsRebuilding()) {
+            return change.setFinishRebuild(FinishRebuild.getDefaultInstance());
+        }
+        return switch (random.nextInt(9)) {
+            case 0 -> change.setSetEpoch(createEpoch(newEpoch).setIsRebuild(random.nextInt(3) == 0));
+            case 1 -> change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(drawDeviceId()));
+            case 2 ->
+                change.setAdoptDevices(
+                        AdoptDevices.newBuilder().setEpoch(newEpoch).addAllRecords(transferRecords.reversed()));
+            case 3 ->
+                change.setPutProgram(Program.newBuilder()
+                        .setName("standard")
+                        .setMaxEventsPerSeason(random.nextInt(4))
+                        .setMaxEventDurationMillis(random.nextInt(2) * 200_000L)
+                        .setMinRestMillis(random.nextInt(2) * 50_000L)
+                        .setSeasonStartMillis(region.nowMillis + random.nextInt(100_000)));
+            case 4 -> change.setAddRestriction(drawRestriction());
+            case 5 ->
+                change.setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(drawRestrictionId()));
+            case 6 -> change.setRevokeTokens(RevokeTokens.newBuilder().addTokenIds("t" + random.nextInt(5)));
+            default ->
+                change.setEnrollDevices(
+                        EnrollDevices.newBuilder().addDevices(drawDevice()).addDevices(drawDevice()));
+        };
+    }
+
+    private LocalAction.Builder drawLocalAction() {
+        LocalAction.Builder action = LocalAction.newBuilder().setRequestId("r" + random.nextInt(100));
+        return random.nextInt(3) > 0
+                ? action.setAddRestriction(drawRestriction())
+                : action.setCancel(LocalCancel.newBuilder()
+                        .addEventIds(drawEventId())
+                        .setIsForAllEvents(random.nextInt(4) == 0)
+                        .setRampMillis(random.nextInt(2) * 100_000L));
+    }
+
+    private DeviceRecord.Builder drawDevice() {
+        return createDevice(random.nextInt(DEVICE_COUNT + 2))
+                .setDeviceType(random.nextInt(4))
+                .setHomeId(drawHomeId())
+                .setComfortMinimumTenths(random.nextInt(2) * 150);
+    }
+
+    private Restriction.Builder drawRestriction() {
+        Restriction.Builder restriction = createExemption(drawRestrictionId(), drawDeviceId())
+                .setEndMillis(region.nowMillis + random.nextInt(600_000));
+        return switch (random.nextInt(3)) {
+            case 0 -> restriction.addHomeIds(drawHomeId());
+            case 1 ->
+                restriction.setKind(RestrictionKind.RESTRICTION_KIND_OPT_OUT).setEventId(drawEventId());
+            default -> restriction;
+        };
+    }
+
+    private RoaringBitmap drawDevices(int count) {
+        return RoaringBitmap.bitmapOf(random.ints(count, 0, DEVICE_COUNT + 3).toArray());
+    }
+
+    private String drawEventId() {
+        return "E" + (firstEventNumber + random.nextInt(3));
+    }
+
+    private String drawDeviceId() {
+        return "d" + random.nextInt(DEVICE_COUNT);
+    }
+
+    private String drawHomeId() {
+        return "h" + random.nextInt(DEVICE_COUNT / 2);
+    }
+
+    private String drawRestrictionId() {
+        return "x" + random.nextInt(20);
+    }
+}

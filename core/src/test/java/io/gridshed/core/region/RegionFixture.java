@@ -1,0 +1,180 @@
+package io.gridshed.core.region;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.protocol.message.DesiredState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Drives a state machine with consecutive log indexes and a simulated region time. */
+final class RegionFixture {
+    static final long START_MILLIS = 1_800_000_000_000L;
+    static final long END_MILLIS = START_MILLIS + Duration.ofHours(1).toMillis();
+    static final long RESTORE_WINDOW_MILLIS = Duration.ofMinutes(20).toMillis();
+    static final String CELL_ID = "cell";
+
+    final RegionStateMachine state = new RegionStateMachine();
+    long nowMillis = START_MILLIS;
+    long centerSequence;
+
+    /** Enrolls the devices {@code d0} to {@code d<deviceCount - 1>}, whose indexes equal their numbers. */
+    static RegionFixture createRegion(long epoch, int deviceCount) {
+        var region = new RegionFixture();
+        region.applyEntry(entry -> entry.setInitializeCellId(CELL_ID));
+        region.applyChange(change -> change.setSetEpoch(createEpoch(epoch)));
+        region.enrollDevices(IntStream.range(0, deviceCount)
+                .mapToObj(number -> createDevice(number).build())
+                .toList());
+        return region;
+    }
+
+    static SetEpoch.Builder createEpoch(long epoch) {
+        return SetEpoch.newBuilder().setCellId(CELL_ID).setEpoch(epoch);
+    }
+
+    /** Types repeat every 4 devices, a home has 2 consecutive devices, and feeders alternate. */
+    static DeviceRecord.Builder createDevice(int number) {
+        return DeviceRecord.newBuilder()
+                .setDeviceId("d" + number)
+                .setDeviceType(number % 4)
+                .setRatedWatts(1000)
+                .setHomeId("h" + number / 2)
+                .setFeeder("f" + number % 2)
+                .setProgram("standard");
+    }
+
+    static EventSpec.Builder createSpec(String eventId, int revision) {
+        return EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setRevision(revision)
+                .setTargetWatts(1_000_000)
+                .setStartMillis(START_MILLIS)
+                .setEndMillis(END_MILLIS)
+                .setRestoreWindowMillis(RESTORE_WINDOW_MILLIS);
+    }
+
+    static Restriction.Builder createExemption(String restrictionId, String... deviceIds) {
+        return Restriction.newBuilder().setRestrictionId(restrictionId).addAllDeviceIds(Arrays.asList(deviceIds));
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis);
+        setContent.accept(entry);
+        return state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult applyChange(Consumer<RegistryChange.Builder> setContent) {
+        RegistryChange.Builder change = RegistryChange.newBuilder().setCenterSequence(++centerSequence);
+        setContent.accept(change);
+        return applyEntry(entry -> entry.setRegistryChange(change));
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult enrollDevices(List<DeviceRecord> devices) {
+        return applyChange(
+                change -> change.setEnrollDevices(EnrollDevices.newBuilder().addAllDevices(devices)));
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult deliverEvent(EventSpec.Builder spec) {
+        return applyEntry(entry -> entry.setEventSpec(spec));
+    }
+
+    /** Plans the event's next round from its present state. */
+    RoundEntry.Builder planRound(String eventId, RoaringBitmap added, RoaringBitmap released) {
+        RegionEvent event = getEvent(eventId);
+        RoundEntry.Builder round = RoundEntry.newBuilder()
+                .setEventId(eventId)
+                .setEventRevision(event.getSpec().getRevision())
+                .setPreviousRoundNumber(event.getRoundNumber())
+                .setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setReleasedDevices(Bitmaps.encodeBitmap(released));
+        return event.getRoundNumber() == 0
+                ? round.setDesign(EventDesign.newBuilder().setOrderKey(1))
+                : round;
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult applyRound(RoundEntry.Builder round) {
+        return applyEntry(entry -> entry.setRound(round));
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult addDevices(String eventId, int... deviceIndexes) {
+        return applyRound(planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap()));
+    }
+
+    void releaseDevices(String eventId, int... deviceIndexes) {
+        applyRound(planRound(eventId, new RoaringBitmap(), RoaringBitmap.bitmapOf(deviceIndexes)));
+    }
+
+    /** Delivers revision 1 of an event, and requests the devices in its first round. */
+    void startEvent(String eventId, int... deviceIndexes) {
+        deliverEvent(createSpec(eventId, 1));
+        addDevices(eventId, deviceIndexes);
+    }
+
+    @CanIgnoreReturnValue
+    ControlResult addRestriction(Restriction.Builder restriction) {
+        return applyChange(change -> change.setAddRestriction(restriction));
+    }
+
+    void reportOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+        applyEntry(entry -> entry.setLocalOptOuts(LocalOptOutEntry.newBuilder()
+                .addDeviceIndexes(deviceIndex)
+                .addCounters(counter)
+                .addIsOptedOut(isOptedOut)));
+    }
+
+    /** Moves time forward and, as a leader does, appends an entry only if work is due. */
+    void advanceTo(long timeMillis) {
+        nowMillis = timeMillis;
+        if (state.isWorkDue(nowMillis)) {
+            applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        }
+    }
+
+    void advanceBy(Duration duration) {
+        advanceTo(nowMillis + duration.toMillis());
+    }
+
+    RegionEvent getEvent(String eventId) {
+        return state.findEvent(eventId).orElseThrow();
+    }
+
+    DesiredState getDesiredState(int deviceIndex) {
+        return state.getShadows().getDesiredState(deviceIndex);
+    }
+
+    List<DesiredState> getDesiredStates() {
+        return streamDeviceIndexes().mapToObj(this::getDesiredState).toList();
+    }
+
+    List<Integer> getCurtailedDevices() {
+        return streamDeviceIndexes()
+                .filter(deviceIndex -> getDesiredState(deviceIndex).isCurtailment())
+                .boxed()
+                .toList();
+    }
+
+    IntStream streamDeviceIndexes() {
+        return IntStream.range(0, state.getRegistry().getDeviceCount());
+    }
+}

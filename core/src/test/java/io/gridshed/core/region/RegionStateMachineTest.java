@@ -1,0 +1,170 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.createDevice;
+import static io.gridshed.core.region.RegionFixture.createRegion;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RegionStateMachineTest {
+    private static final int ENTRY_COUNT = 200;
+
+    @Property(tries = 100)
+    void keepsInvariantsOverRandomEntries(@ForAll Random random) {
+        RegionFixture region = createRegion(1, RandomEntries.DEVICE_COUNT);
+        var entries = new RandomEntries(random, region);
+        for (int entryNumber = 0; entryNumber < ENTRY_COUNT; entryNumber++) {
+            List<DesiredState> before = region.getDesiredStates();
+            ControlEntry entry = entries.drawEntry();
+
+            entries.recordResult(region.state.applyEntry(region.state.getAppliedIndex() + 1, entry));
+
+            for (int deviceIndex = 0; deviceIndex < before.size(); deviceIndex++) {
+                DesiredState desired = region.getDesiredState(deviceIndex);
+                if (!desired.equals(before.get(deviceIndex))) {
+                    assertThat(desired.sequenceNumber())
+                            .isEqualTo(new SequenceNumber(region.state.getEpoch(), region.state.getAppliedIndex()));
+                }
+            }
+            region.streamDeviceIndexes().forEach(deviceIndex -> checkDevice(region, deviceIndex));
+            if (entry.hasAdvanceTime()) {
+                assertThat(region.state.isWorkDue(region.state.getLoggedTimeMillis()))
+                        .isFalse();
+            }
+        }
+    }
+
+    @Property(tries = 60)
+    void continuesIdenticallyFromSnapshotThatIsWrittenLater(@ForAll Random random) {
+        RegionFixture region = createRegion(1, RandomEntries.DEVICE_COUNT);
+        var entries = new RandomEntries(random, region);
+        for (int entryNumber = random.nextInt(ENTRY_COUNT); entryNumber > 0; entryNumber--) {
+            entries.recordResult(region.state.applyEntry(region.state.getAppliedIndex() + 1, entries.drawEntry()));
+        }
+        Stream<SnapshotPart> snapshot = region.state.captureSnapshot();
+        List<ControlEntry> laterEntries = new ArrayList<>();
+        List<ControlResult> expectedResults = new ArrayList<>();
+        for (int entryNumber = 0; entryNumber < ENTRY_COUNT / 4; entryNumber++) {
+            laterEntries.add(entries.drawEntry());
+            expectedResults.add(region.state.applyEntry(region.state.getAppliedIndex() + 1, laterEntries.getLast()));
+        }
+
+        var replica = new RegionFixture();
+        replica.state.restoreSnapshot(snapshot.iterator());
+        List<ControlResult> results = new ArrayList<>();
+        laterEntries.forEach(
+                entry -> results.add(replica.state.applyEntry(replica.state.getAppliedIndex() + 1, entry)));
+
+        assertThat(results).isEqualTo(expectedResults);
+        assertThat(replica.getDesiredStates()).isEqualTo(region.getDesiredStates());
+        assertThat(replica.state.getEvents()).isEqualTo(region.state.getEvents());
+        assertThat(replica.state.captureSnapshot().toList())
+                .isEqualTo(region.state.captureSnapshot().toList());
+    }
+
+    @Test
+    void keepsViewsValidAcrossRestoreOfSeveralPages() {
+        RegionFixture region = createRegion(1, 70_000);
+        region.startEvent("E1", 69_999);
+        var replica = new RegionStateMachine();
+        ShadowTable shadows = replica.getShadows();
+        DeviceRegistry registry = replica.getRegistry();
+
+        replica.restoreSnapshot(region.state.captureSnapshot().iterator());
+
+        assertThat(shadows.getDesiredState(69_999)).isEqualTo(region.getDesiredState(69_999));
+        assertThat(registry.getDeviceRecord(registry.findDeviceIndex("d69999")))
+                .isEqualTo(createDevice(69_999).build());
+    }
+
+    @Test
+    void refusesTruncatedSnapshotAndKeepsState() {
+        RegionFixture region = createRegion(1, 2);
+        List<SnapshotPart> parts = createRegion(2, 5).state.captureSnapshot().toList();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> region.state.restoreSnapshot(
+                        parts.subList(0, parts.size() - 1).iterator()))
+                .withMessage("The snapshot has no end marker");
+        assertThat(region.state.getEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void stopsAtEntryOfUnknownFormat() {
+        assertThatIllegalStateException()
+                .isThrownBy(() -> new RegionFixture().applyEntry(entry -> entry.setFormatVersion(2)))
+                .withMessageContaining("format_version=2");
+    }
+
+    @Test
+    void showsConcurrentReaderOneContentPerSequenceNumber() {
+        RegionFixture region = createRegion(1, 1);
+        region.deliverEvent(createSpec("E1", 1));
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(
+                () -> {
+                    for (int update = 1; update <= 2000; update++) {
+                        region.addDevices("E1", 0);
+                        region.enrollDevices(List.of(createDevice(0)
+                                .setDeviceType(update % 4)
+                                .setComfortMinimumTenths(update % 1000)
+                                .build()));
+                    }
+                },
+                task -> Thread.ofPlatform().start(task));
+
+        DesiredState previous = region.getDesiredState(0);
+        while (!writer.isDone()) {
+            DesiredState current = region.getDesiredState(0);
+            if (!current.equals(previous)) {
+                assertThat(current.sequenceNumber()).isGreaterThan(previous.sequenceNumber());
+            }
+            previous = current;
+        }
+        writer.join();
+    }
+
+    private static void checkDevice(RegionFixture region, int deviceIndex) {
+        DesiredState desired = region.getDesiredState(deviceIndex);
+        List<RegionEvent> holders = region.state.getEvents().stream()
+                .filter(event -> event.assignedDevices().contains(deviceIndex))
+                .toList();
+        if (desired.action().equals(Action.RELEASE)) {
+            assertThat(holders).isEmpty();
+            return;
+        }
+        assertThat(holders).extracting(RegionEvent::getEventId).containsExactly(desired.eventId());
+        assertThat(region.state.getRegistry().isOwned(deviceIndex)).isTrue();
+        assertThat(region.state.getExemptDevices().contains(deviceIndex)).isFalse();
+        assertThat(region.state.findOptedOutDevices(desired.eventId()).contains(deviceIndex))
+                .isFalse();
+        RegionEvent event = holders.getFirst();
+        assertThat(desired.isCurtailment()).isEqualTo(event.getCancelMillis() == 0);
+        assertThat(desired.expiresAtMillis())
+                .isLessThanOrEqualTo(
+                        event.getSpec().getEndMillis() + event.getSpec().getRestoreWindowMillis())
+                .isLessThanOrEqualTo(region.state.getLoggedTimeMillis()
+                        + Duration.ofMinutes(15).toMillis());
+        if (event.getSpec().getScope().getFeedersCount() > 0) {
+            assertThat(event.getSpec().getScope().getFeedersList())
+                    .contains(region.state.getRegistry().getFeeder(deviceIndex));
+        }
+    }
+}
