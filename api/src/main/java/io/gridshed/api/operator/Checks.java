@@ -20,7 +20,7 @@ public final class Checks {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:@-]{0,63}");
     private static final int MAX_TEXT_LENGTH = 500;
     private static final Instant MIN_TIME = Instant.parse("2000-01-01T00:00:00Z");
-    private static final Instant MAX_TIME = Instant.parse("2200-01-01T00:00:00Z");
+    private static final Instant MAX_TIME = Instant.parse("2099-01-01T00:00:00Z");
 
     private Checks() {}
 
@@ -59,7 +59,7 @@ public final class Checks {
     static void checkTime(String field, @Nullable Instant value) {
         checkInput(
                 value == null || (value.isAfter(MIN_TIME) && value.isBefore(MAX_TIME)),
-                field + "=" + value + " must be in the years 2000 to 2199");
+                field + "=" + value + " must be in the years 2000 to 2098");
     }
 
     /** Returns {@code ids} without repetitions. An absent list is empty. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param start when the target must hold; now if absent
  * @param durationS seconds from the start to the end; give either this or {@code end}
  * @param restoreWindowS seconds after the end over which devices return; by default a tenth of the event, capped
+ * @param rampInS seconds before a scheduled start over which the shed rises to the target; 0 if absent
  * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
  * @param confirm accepts a target far above capacity, or a very long event
  */
@@ -23,6 +24,7 @@ public record EventRequest(
         @Nullable Instant end,
         @Nullable Long durationS,
         @Nullable Long restoreWindowS,
+        @Nullable Long rampInS,
         @Nullable Integer priority,
         @Nullable Boolean confirm) {
     public static final int DEFAULT_PRIORITY = 50;
@@ -44,11 +46,12 @@ public record EventRequest(
                 start == null || end == null || end.isAfter(start), "end=" + end + " must be after start=" + start);
         Checks.checkRange("duration_s", durationS, 1, MAX_DURATION_S);
         Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
+        Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("priority", priority, 0, 100);
     }
 
     /** Returns a request that starts now, with default options. */
     public static EventRequest of(String eventId, Scope scope, double targetMw, Instant end) {
-        return new EventRequest(eventId, null, scope, targetMw, null, end, null, null, null, null);
+        return new EventRequest(eventId, null, scope, targetMw, null, end, null, null, null, null, null);
     }
 }

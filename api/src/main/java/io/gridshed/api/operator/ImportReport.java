@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome present in the last line only; {@code unknown} means that the same file should be imported again
  * @param newCount rows whose device is not enrolled yet
- * @param existingCount rows whose device is enrolled, and whose attributes the row replaces
- * @param committedCount rows committed so far
+ * @param updatedCount rows that change an enrolled device
+ * @param committedCount new and updated rows that the center has committed so far
+ * @param pendingBatchCount committed batches that the regions have yet to confirm
  */
 public record ImportReport(
         @Nullable Outcome outcome,
@@ -18,7 +19,9 @@ public record ImportReport(
         boolean dryRun,
         long rowCount,
         long newCount,
-        long existingCount,
+        long updatedCount,
+        long unchangedCount,
         long committedCount,
+        long pendingBatchCount,
         Map<String, Long> rowCountByRegion,
         List<String> pendingRegions) {}

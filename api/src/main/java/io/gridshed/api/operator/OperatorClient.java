@@ -91,7 +91,7 @@ public final class OperatorClient implements AutoCloseable {
         } catch (ProblemException e) {
             Problem problem = e.getProblem();
             // After a 5xx status the request may have been committed, by this attempt or by an earlier one.
-            if (problem.status() < 500 && problem.status() != ProblemType.REFUSED.getStatusCode()) {
+            if (problem.status() < 500 && problem.outcome() == null && !problem.hasType(ProblemType.REFUSED)) {
                 throw e;
             }
             return OperationResponse.createFailure(

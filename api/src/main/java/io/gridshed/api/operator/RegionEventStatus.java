@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param selectedCount devices that any round has added
  * @param assignedCount devices whose desired state is a curtailment of this event now
  * @param confirmedCount assigned devices that have confirmed that state
- * @param optedOutCount selected devices that have since opted out or become exempt
+ * @param curtailedCount selected devices that last reported a curtailment in force
+ * @param optedOutCount selected devices that have since opted out
+ * @param unconfirmedReleaseCount released devices that have yet to confirm the release
  */
 public record RegionEventStatus(
         String region,
@@ -24,9 +26,11 @@ public record RegionEventStatus(
         @Nullable Double measuredMw,
         @Nullable Double marginMw,
         @Nullable Double capacityMw,
-        long candidateCount,
+
         long selectedCount,
         long assignedCount,
         long confirmedCount,
+        long curtailedCount,
         long optedOutCount,
+        long unconfirmedReleaseCount,
         List<RoundStatus> rounds) {}

@@ -14,6 +14,7 @@ public record RoundStatus(
         int round,
         Instant time,
         long revision,
+        long epoch,
         long controlIndex,
         double targetMw,
         @Nullable Double measuredMw,

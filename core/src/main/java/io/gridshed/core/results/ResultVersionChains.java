@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.EventVersionSnapshot;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
@@ -12,12 +13,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The part of the center's state machine that holds every event's chain of result versions. Thread-safe. */
-public final class ResultVersionChains {
+public final class ResultVersionChains implements CenterExtension {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
 
     private final NavigableMap<String, ImmutableList<EventVersionEntry>> versionsByEventId = new TreeMap<>();
 
     /** Applies an {@link EventVersionEntry}, and returns a {@link ResultEntryOutcome}. */
+    @Override
     public synchronized byte[] applyEntry(byte[] entry) {
         EventVersionEntry version;
         try {
@@ -50,12 +52,14 @@ public final class ResultVersionChains {
                 .toList();
     }
 
+    @Override
     public synchronized byte[] captureSnapshot() {
         var snapshot = EventVersionSnapshot.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION);
         versionsByEventId.values().forEach(snapshot::addAllVersions);
         return snapshot.build().toByteArray();
     }
 
+    @Override
     public synchronized void restoreSnapshot(byte[] bytes) {
         EventVersionSnapshot snapshot;
         try {

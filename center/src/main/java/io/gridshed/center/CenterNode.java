@@ -1,0 +1,95 @@
+package io.gridshed.center;
+
+import com.google.common.io.Closer;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.http.HttpServer;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.results.CenterResults;
+import io.gridshed.center.routes.CenterRoutes;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.RegionService;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** One node of the center: its replica of the log, the loops that reconcile the regions, and the operator API. */
+public final class CenterNode implements AutoCloseable {
+    private final Closer closer = Closer.create();
+
+    private CenterNode() {}
+
+    /** Starts the node on its Raft log. Returns once it listens, which may be before it has caught up. */
+    public static CenterNode start(NodeContext context) throws IOException {
+        return start(context, stateMachine -> RaftLog.start(context.getLogOptions(LogKind.CENTER), stateMachine));
+    }
+
+    /** Starts the log that drives a state machine. */
+    @FunctionalInterface
+    public interface LogStarter {
+        ReplicatedLog startLog(StateMachine stateMachine) throws IOException;
+    }
+
+    public static CenterNode start(NodeContext context, LogStarter logStarter) throws IOException {
+        var node = new CenterNode();
+        try {
+            node.startParts(context, logStarter);
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        return node;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private void startParts(NodeContext context, LogStarter logStarter) throws IOException {
+        CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
+        var resultChains = new ResultVersionChains();
+        var stateMachine = new CenterStateMachine(resultChains);
+        ReplicatedLog log = logStarter.startLog(stateMachine);
+        closer.register(log::close);
+        var replica = CenterReplica.create(
+                stateMachine, log, context.timeSource(), context.config().getRegionNames());
+        var links = new RegionLinks(context, settings.quoteTimeout());
+        closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
+        var services = CenterServices.create(context, settings, replica, links);
+        registerMetrics(context, services.regions());
+        CenterResults results = CenterResults.start(context, new ReplicaVersionLog(replica), resultChains);
+        closer.register(results::close);
+        List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
+        routes.addAll(results.getRoutes());
+        closer.register(HttpServer.start(
+                context, Map.of(ClusterConfig.CENTER, log), services.tokens()::isTokenRevoked, routes)::close);
+    }
+
+    private static void registerMetrics(NodeContext context, RegionService regions) {
+        Map<String, ToDoubleFunction<ClusterHealth.Region>> gauges = Map.of(
+                "gridshed.center.region.ready", health -> health.state() == ClusterHealth.RegionState.READY ? 1 : 0,
+                "gridshed.center.region.pending.changes", ClusterHealth.Region::pendingChangeCount,
+                "gridshed.center.region.pending.events",
+                        health -> health.pendingEventIds().size());
+        for (String region : context.config().getRegionNames()) {
+            gauges.forEach((name, getValue) -> Gauge.builder(
+                            name, () -> getValue.applyAsDouble(regions.getRegionHealth(region)))
+                    .tag("region", region)
+                    .register(context.metrics()));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.gridshed.center.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogStatus;
+import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.replication.ReplicatedLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * This node's handle on the center's log and state. Thread-safe. Appends and barriers block, and throw
+ * {@link LogUnavailableException} or {@link OutcomeUnknownException}.
+ */
+public final class CenterReplica {
+    private final CenterStateMachine stateMachine;
+    private final ReplicatedLog log;
+    private final TimeSource timeSource;
+    private final List<String> regions;
+    private volatile boolean isLeader;
+
+    private CenterReplica(
+            CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
+        this.stateMachine = stateMachine;
+        this.log = log;
+        this.timeSource = timeSource;
+        this.regions = regions;
+    }
+
+    /** @param log the log that drives {@code stateMachine} */
+    public static CenterReplica create(
+            CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
+        var replica = new CenterReplica(stateMachine, log, timeSource, regions);
+        log.addLeadershipListener(isLeader -> {
+            replica.isLeader = isLeader;
+            // A listener must not block, and the state's lock may be held.
+            Thread.startVirtualThread(replica::signalChange);
+        });
+        return replica;
+    }
+
+    /** Leadership only decides which node delivers. Two nodes that deliver at once do no harm. */
+    public boolean isLeader() {
+        return isLeader;
+    }
+
+    public LogStatus getLogStatus() {
+        return log.getStatus();
+    }
+
+    public long getEpochMillis() {
+        return timeSource.getEpochMillis();
+    }
+
+    /** Reads this node's state, which may be out of date. {@code reader} runs under a lock and must not block. */
+    public <T> T read(Function<CenterState, T> reader) {
+        return stateMachine.read(reader);
+    }
+
+    /** Reads a state that includes every entry committed before this call. */
+    public <T> T readCurrent(Function<CenterState, T> reader) {
+        awaitBarrier();
+        return read(reader);
+    }
+
+    public void awaitBarrier() {
+        Futures.join(log.readBarrier());
+    }
+
+    /**
+     * Waits until {@code condition} holds, and returns false after {@code timeout}. The condition is tested under the
+     * state's lock after every entry, leadership change and {@link #signalChange}.
+     */
+    public boolean awaitCondition(Duration timeout, Predicate<CenterState> condition) {
+        try {
+            return stateMachine.awaitCondition(timeout, condition);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException("The node is stopping");
+        }
+    }
+
+    public void signalChange() {
+        stateMachine.signalChange();
+    }
+
+    /** Commits {@code content}, and returns the state machine's result. */
+    public byte[] append(CenterEntry.Builder content) {
+        return Futures.join(appendAsync(content)).result();
+    }
+
+    public CompletableFuture<AppliedEntry> appendAsync(CenterEntry.Builder content) {
+        return log.append(content.setFormatVersion(CenterState.FORMAT_VERSION)
+                .setTimeMillis(getEpochMillis())
+                .addAllRegions(regions)
+                .build()
+                .toByteArray());
+    }
+
+    /** Parses the result of a request or an import. */
+    public static Decision parseDecision(byte[] result) {
+        try {
+            return Decision.parseFrom(result);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The state machine returned a malformed decision", e);
+        }
+    }
+}

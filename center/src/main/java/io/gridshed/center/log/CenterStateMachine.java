@@ -1,0 +1,117 @@
+package io.gridshed.center.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.center.CenterExtension;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.replication.StateMachine;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Runs a {@link CenterState} under a lock, and wakes the threads that wait for it to change. */
+public final class CenterStateMachine implements StateMachine {
+    private static final String SNAPSHOT_FILE_NAME = "center.pb";
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    private final CenterExtension extension;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition changed = lock.newCondition();
+    private CenterState state;
+
+    public CenterStateMachine(CenterExtension extension) {
+        this.extension = extension;
+        state = new CenterState(extension);
+    }
+
+    @Override
+    public byte[] apply(long index, byte[] entry) {
+        CenterEntry parsed;
+        try {
+            parsed = CenterEntry.parseFrom(entry);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The center entry at index=" + index + " is malformed", e);
+        }
+        return read(current -> {
+            changed.signalAll();
+            return current.applyEntry(parsed);
+        });
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        Stream<SnapshotRecord> records = read(CenterState::captureSnapshot);
+        return directory -> {
+            try (var output = new BufferedOutputStream(
+                    Files.newOutputStream(directory.resolve(SNAPSHOT_FILE_NAME)), BUFFER_BYTES)) {
+                for (Iterator<SnapshotRecord> iterator = records.iterator(); iterator.hasNext(); ) {
+                    iterator.next().writeDelimitedTo(output);
+                }
+            }
+        };
+    }
+
+    @Override
+    public void restoreSnapshot(Path directory) throws IOException {
+        var restored = new CenterState(extension);
+        Path file = directory.resolve(SNAPSHOT_FILE_NAME);
+        try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+            SnapshotRecord record;
+            do {
+                record = SnapshotRecord.parseDelimitedFrom(input);
+                if (record == null) {
+                    throw new EOFException(file + " ends before its last record");
+                }
+                restored.restoreRecord(record);
+            } while (!record.hasExtension());
+        }
+        read(_ -> state = restored);
+        signalChange();
+    }
+
+    /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */
+    <T> T read(Function<CenterState, T> reader) {
+        lock.lock();
+        try {
+            return reader.apply(state);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    boolean awaitCondition(Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
+        long remainingNanos = timeout.toNanos();
+        lock.lockInterruptibly();
+        try {
+            while (!condition.test(state)) {
+                if (remainingNanos <= 0) {
+                    return false;
+                }
+                remainingNanos = changed.awaitNanos(remainingNanos);
+            }
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void signalChange() {
+        lock.lock();
+        try {
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

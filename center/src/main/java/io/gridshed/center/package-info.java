@@ -1,0 +1,5 @@
+/** A center node: its settings and the assembly of its parts. */
+@NullMarked
+package io.gridshed.center;
+
+import org.jspecify.annotations.NullMarked;

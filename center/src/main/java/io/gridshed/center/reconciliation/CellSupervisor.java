@@ -1,0 +1,109 @@
+package io.gridshed.center.reconciliation;
+
+import io.gridshed.api.region.proto.ListLocalActionsResponse;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.Futures;
+import io.gridshed.core.center.CellTable;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.MergeLocalAction;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches one region's cell. Every node fetches its status, which also keeps the connections open. The leader gives a new
+ * cell its epoch, and merges the actions that operators took at the region's own API.
+ */
+final class CellSupervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
+
+    private final CenterReplica replica;
+    private final RegionLink link;
+    private boolean wasReachable;
+
+    CellSupervisor(CenterReplica replica, RegionLink link) {
+        this.replica = replica;
+        this.link = link;
+    }
+
+    void inspectCell() {
+        RegionStatus status = fetchStatus();
+        if (replica.isLeader() && status.getEpoch() == 0 && !status.getCellId().isEmpty()) {
+            assignEpoch(status.getCellId());
+        }
+        replica.signalChange();
+        CellRecord cell = getCell();
+        if (replica.isLeader()
+                && status.getCellId().equals(cell.getCellId())
+                && status.getLastLocalActionSequence() > cell.getLocalActionSequence()) {
+            mergeLocalActions();
+        }
+    }
+
+    /** Returns whether the cell that answered last is the registered one, and has its epoch. */
+    boolean isCellInitialized(CenterState state) {
+        String cellId = state.getCells().getCell(link.getRegion()).getCellId();
+        return link.getLastContact()
+                .filter(contact -> contact.status().getEpoch() > 0
+                        && contact.status().getCellId().equals(cellId))
+                .isPresent();
+    }
+
+    /** Returns once every action that the region committed before this call is in the center's log. */
+    void mergeLocalActions() {
+        while (true) {
+            CellRecord cell = getCell();
+            ListLocalActionsResponse page = link.fetchLocalActions(cell.getLocalActionSequence());
+            if (page.getRecordsCount() == 0 || !page.getCellId().equals(cell.getCellId())) {
+                return;
+            }
+            for (LocalAuditRecord record : page.getRecordsList()) {
+                replica.append(CenterEntry.newBuilder()
+                        .setMergeLocalAction(MergeLocalAction.newBuilder()
+                                .setCell(identifyCell(cell.getCellId()))
+                                .setRecord(record)));
+            }
+        }
+    }
+
+    private RegionStatus fetchStatus() {
+        try {
+            return link.fetchStatus();
+        } finally {
+            if (wasReachable == link.isCutOff()) {
+                wasReachable = !wasReachable;
+                LOG.info("region={} is {}", link.getRegion(), wasReachable ? "reachable" : "cut off or has no quorum");
+            }
+        }
+    }
+
+    /** Does nothing for a cell that replaces another, until an operator has requested the rebuild. */
+    private void assignEpoch(String cellId) {
+        if (getCell().getCellId().isEmpty()) {
+            replica.append(CenterEntry.newBuilder().setRegisterCell(identifyCell(cellId)));
+        }
+        CellRecord cell = getCell();
+        if (cell.getCellId().equals(cellId)) {
+            ControlResult result = Futures.join(link.applyChange(CellTable.createEpochChange(cell)));
+            RejectedChangeException.checkAccepted(link.getRegion(), result);
+            LOG.info("region={} has epoch={} (cell_id={})", link.getRegion(), cell.getInitialEpoch(), cellId);
+            link.fetchStatus();
+        }
+    }
+
+    private CellRecord getCell() {
+        return replica.read(state -> state.getCells().getCell(link.getRegion()));
+    }
+
+    private CellIdentity identifyCell(String cellId) {
+        return CellIdentity.newBuilder()
+                .setRegion(link.getRegion())
+                .setCellId(cellId)
+                .build();
+    }
+}

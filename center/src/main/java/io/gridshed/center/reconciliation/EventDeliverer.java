@@ -1,0 +1,70 @@
+package io.gridshed.center.reconciliation;
+
+import io.gridshed.api.region.proto.DeliverEventResponse;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.EventDelivered;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Sends each undelivered event state to its region as soon as it commits. Deliveries do not wait for each other, so a
+ * cancel overtakes an amend that is still in flight; the region keeps the highest revision.
+ */
+final class EventDeliverer {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+    private final CenterReplica replica;
+    private final RegionLinks links;
+    private final BiConsumer<Runnable, Runnable> runAttempt;
+    private final Set<EventTable.Delivery> inFlight = ConcurrentHashMap.newKeySet();
+
+    /** @param runAttempt runs its first argument in the background, and the second when that has returned or failed */
+    EventDeliverer(CenterReplica replica, RegionLinks links, BiConsumer<Runnable, Runnable> runAttempt) {
+        this.replica = replica;
+        this.links = links;
+        this.runAttempt = runAttempt;
+    }
+
+    /** Waits for undelivered states, and starts one attempt for each. */
+    void startDeliveries() {
+        replica.awaitCondition(
+                IDLE_TIMEOUT, state -> !listStartableDeliveries(state).isEmpty());
+        for (EventTable.Delivery delivery : replica.read(this::listStartableDeliveries)) {
+            inFlight.add(delivery);
+            runAttempt.accept(() -> deliver(delivery), () -> {
+                inFlight.remove(delivery);
+                replica.signalChange();
+            });
+        }
+    }
+
+    private List<EventTable.Delivery> listStartableDeliveries(CenterState state) {
+        if (!replica.isLeader()) {
+            return List.of();
+        }
+        return state.getEvents().listDeliveries().stream()
+                .filter(delivery -> !inFlight.contains(delivery))
+                .toList();
+    }
+
+    private void deliver(EventTable.Delivery delivery) {
+        String cellId = replica.read(
+                state -> state.getCells().getCell(delivery.region()).getCellId());
+        DeliverEventResponse response = links.getLink(delivery.region()).deliverEvent(delivery.spec());
+        RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
+        replica.append(CenterEntry.newBuilder()
+                .setEventDelivered(EventDelivered.newBuilder()
+                        .setEventId(delivery.spec().getEventId())
+                        .setRegion(delivery.region())
+                        .setCellId(cellId)
+                        .setDeliveredRevision(delivery.spec().getRevision())
+                        .setAppliedRevision(response.getAppliedRevision())
+                        .setIsCancelledLocally(response.getIsCancelledLocally())));
+    }
+}

@@ -1,0 +1,117 @@
+package io.gridshed.center.reconciliation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.Futures;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.OutboxItemDelivered;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one region's outbox in order.
+ *
+ * <p>A region answers an exemption or a release only when it is in effect on the devices, which can take many seconds.
+ * The next item is therefore sent as soon as the previous one is <em>committed</em> there, and the answers are recorded
+ * in order as they arrive.
+ */
+final class OutboxDeliverer {
+    private static final int MAX_IN_FLIGHT_COUNT = 256;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final CenterReplica replica;
+    private final RegionLink link;
+    private final CellSupervisor supervisor;
+
+    private record Attempt(OutboxItem item, String cellId, CompletableFuture<ControlResult> answer) {}
+
+    OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor) {
+        this.replica = replica;
+        this.link = link;
+        this.supervisor = supervisor;
+    }
+
+    /** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
+    void deliverItems() {
+        Deque<Attempt> inFlight = new ArrayDeque<>();
+        do {
+            Attempt oldest = inFlight.peekFirst();
+            Attempt newest = inFlight.peekLast();
+            long sentSequence = newest == null ? 0 : newest.item().getSequence();
+            Optional<OutboxItem> next = replica.read(state -> findNextItem(state, sentSequence));
+            if (next.isPresent() && inFlight.size() < MAX_IN_FLIGHT_COUNT && (newest == null || isCommitted(newest))) {
+                inFlight.addLast(sendItem(next.get(), oldest));
+            } else if (oldest != null && oldest.answer().isDone()) {
+                recordDelivery(inFlight.removeFirst());
+            } else {
+                replica.awaitCondition(
+                        next.isPresent() ? COMMIT_POLL_INTERVAL : IDLE_TIMEOUT,
+                        state -> (oldest != null && oldest.answer().isDone())
+                                || (next.isEmpty()
+                                        && findNextItem(state, sentSequence).isPresent()));
+            }
+        } while (!inFlight.isEmpty());
+    }
+
+    private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
+        return replica.isLeader() && supervisor.isCellInitialized(state)
+                ? state.getOutbox().findNextItem(link.getRegion(), afterSequence)
+                : Optional.empty();
+    }
+
+    private boolean isCommitted(Attempt attempt) {
+        if (attempt.answer().isDone()) {
+            RejectedChangeException.checkAccepted(link.getRegion(), Futures.join(attempt.answer()));
+            return true;
+        }
+        RegistryChange change = attempt.item().getChange();
+        return (change.hasAddRestriction() || change.hasReleaseDevices())
+                && link.fetchStatus().getLastCenterSequence() >= attempt.item().getSequence();
+    }
+
+    private Attempt sendItem(OutboxItem item, @Nullable Attempt oldest) {
+        String cellId =
+                replica.read(state -> state.getCells().getCell(link.getRegion()).getCellId());
+        // A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
+        checkState(
+                oldest == null || oldest.cellId().equals(cellId),
+                "region=%s was rebuilt during a delivery",
+                link.getRegion());
+        RegistryChange change = replica.read(state -> state.createChange(item));
+        CompletableFuture<ControlResult> answer = link.applyChange(change);
+        var _ = answer.whenComplete((_, _) -> replica.signalChange());
+        return new Attempt(item, cellId, answer);
+    }
+
+    private void recordDelivery(Attempt attempt) {
+        ControlResult result = Futures.join(attempt.answer());
+        RejectedChangeException.checkAccepted(link.getRegion(), result);
+        OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
+                .setRegion(link.getRegion())
+                .setCellId(attempt.cellId())
+                .setSequence(attempt.item().getSequence());
+        if (result.getTransferRecordsCount() > 0) {
+            // After the merge the center holds every restriction in the records, and attaches them at the adoption.
+            supervisor.mergeLocalActions();
+        }
+        for (TransferRecord record : result.getTransferRecordsList()) {
+            delivery.addTransferRecords(record.toBuilder()
+                    .clearRestrictions()
+                    .setDevice(DeviceRecord.newBuilder()
+                            .setDeviceId(record.getDevice().getDeviceId())));
+        }
+        replica.append(CenterEntry.newBuilder().setItemDelivered(delivery));
+    }
+}

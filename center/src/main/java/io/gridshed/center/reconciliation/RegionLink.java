@@ -1,0 +1,148 @@
+package io.gridshed.center.reconciliation;
+
+import com.google.common.collect.ImmutableList;
+import io.gridshed.api.region.proto.DeliverEventResponse;
+import io.gridshed.api.region.proto.GetDeviceStatusRequest;
+import io.gridshed.api.region.proto.GetEventStatusRequest;
+import io.gridshed.api.region.proto.GetRegionStatusRequest;
+import io.gridshed.api.region.proto.GetRoundDevicesRequest;
+import io.gridshed.api.region.proto.ListLocalActionsRequest;
+import io.gridshed.api.region.proto.ListLocalActionsResponse;
+import io.gridshed.api.region.proto.RegionControlServiceGrpc;
+import io.gridshed.api.region.proto.RegionControlServiceGrpc.RegionControlServiceBlockingStub;
+import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.api.region.proto.RegionEventStatus;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.region.proto.RoundDevices;
+import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.center.log.Futures;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.time.TimeSource;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls from this center node to one region, and what the last status call found. Thread-safe. A call that no node
+ * answers fails with {@link StatusRuntimeException}.
+ */
+public final class RegionLink {
+    /** After this delay a call also goes to the next node. It exceeds a round trip, a commit and the send window. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
+
+    /** A registry change may be large or wait for devices, and each hedged copy costs a log entry. */
+    private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A region that has been silent for the whole call timeout gets only this long, so that it delays no other. */
+    private static final Duration CUT_OFF_CALL_TIMEOUT = Duration.ofMillis(500);
+
+    private final String region;
+    private final SiteClient client;
+    private final TimeSource timeSource;
+    private final Duration callTimeout;
+    private volatile @Nullable Contact lastContact;
+    private volatile boolean isCutOff;
+
+    /** An answer to a status call, and when it arrived. */
+    public record Contact(RegionStatus status, long timeMillis) {}
+
+    public RegionLink(String region, SiteClient client, TimeSource timeSource, Duration callTimeout) {
+        this.region = region;
+        this.client = client;
+        this.timeSource = timeSource;
+        this.callTimeout = callTimeout;
+    }
+
+    public String getRegion() {
+        return region;
+    }
+
+    /** Returns whether the last status call timed out. */
+    public boolean isCutOff() {
+        return isCutOff;
+    }
+
+    public Optional<Contact> getLastContact() {
+        return Optional.ofNullable(lastContact);
+    }
+
+    public RegionStatus fetchStatus() {
+        try {
+            RegionStatus status = Futures.join(call(
+                    callTimeout,
+                    HEDGE_DELAY,
+                    stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
+            lastContact = new Contact(status, timeSource.getEpochMillis());
+            isCutOff = false;
+            return status;
+        } catch (StatusRuntimeException e) {
+            isCutOff = true;
+            throw e;
+        }
+    }
+
+    public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
+        return query(stub -> stub.quoteEvent(spec));
+    }
+
+    /** Fetches an event's status with the rounds that follow {@code afterRound}. */
+    public CompletableFuture<RegionEventStatus> fetchEventStatus(String eventId, int afterRound) {
+        var request = GetEventStatusRequest.newBuilder()
+                .setEventId(eventId)
+                .setAfterRoundNumber(afterRound)
+                .build();
+        return query(stub -> stub.getEventStatus(request));
+    }
+
+    public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
+        return query(stub -> stub.getDeviceStatus(
+                GetDeviceStatusRequest.newBuilder().setDeviceId(deviceId).build()));
+    }
+
+    /** Collects the whole stream, so that a failover cannot repeat a part of it. */
+    public List<RoundDevices> fetchRoundDevices(String eventId, int round) {
+        var request = GetRoundDevicesRequest.newBuilder()
+                .setEventId(eventId)
+                .setRoundNumber(round)
+                .build();
+        return Futures.join(call(
+                isCutOff ? callTimeout : STREAM_TIMEOUT,
+                CHANGE_HEDGE_DELAY,
+                stub -> ImmutableList.copyOf(stub.getRoundDevices(request))));
+    }
+
+    DeliverEventResponse deliverEvent(EventSpec spec) {
+        return Futures.join(call(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
+    }
+
+    CompletableFuture<ControlResult> applyChange(RegistryChange change) {
+        return call(CHANGE_TIMEOUT, CHANGE_HEDGE_DELAY, stub -> stub.applyRegistryChange(change));
+    }
+
+    ListLocalActionsResponse fetchLocalActions(long afterSequence) {
+        var request = ListLocalActionsRequest.newBuilder()
+                .setAfterSequence(afterSequence)
+                .build();
+        return Futures.join(call(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
+    }
+
+    private <R> CompletableFuture<R> query(Function<RegionControlServiceBlockingStub, R> request) {
+        return call(isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout, HEDGE_DELAY, request);
+    }
+
+    private <R> CompletableFuture<R> call(
+            Duration timeout, Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
+        return client.callAsync(
+                timeout, hedgeDelay, channel -> request.apply(RegionControlServiceGrpc.newBlockingStub(channel)));
+    }
+}

@@ -1,0 +1,77 @@
+package io.gridshed.center.reconciliation;
+
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.center.log.Futures;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links to all regions, in the order of the configuration. */
+public final class RegionLinks {
+    private static final Logger LOG = LoggerFactory.getLogger(RegionLinks.class);
+
+    private final Map<String, RegionLink> links = new LinkedHashMap<>();
+
+    /**
+     * The result of calling several regions.
+     *
+     * @param unreachableRegions the regions whose call failed, other than with {@code NOT_FOUND}
+     */
+    public record Answers<R>(SortedMap<String, R> byRegion, List<String> unreachableRegions) {}
+
+    public RegionLinks(NodeContext context, Duration callTimeout) {
+        for (String region : context.config().getRegionNames()) {
+            links.put(
+                    region,
+                    new RegionLink(
+                            region, context.channels().getSiteClient(region), context.timeSource(), callTimeout));
+        }
+    }
+
+    public List<RegionLink> listLinks() {
+        return List.copyOf(links.values());
+    }
+
+    /** @throws InvalidInputException if the cluster has no such region */
+    public RegionLink getLink(String region) {
+        RegionLink link = links.get(region);
+        if (link == null) {
+            throw new InvalidInputException("unknown region '" + region + "'; expected one of " + links.keySet());
+        }
+        return link;
+    }
+
+    /** Calls {@code regions} in parallel, and waits until each has answered or timed out. */
+    public <R> Answers<R> callRegions(Collection<String> regions, Function<RegionLink, CompletableFuture<R>> request) {
+        Map<String, CompletableFuture<R>> calls = new TreeMap<>();
+        regions.forEach(region -> calls.put(region, request.apply(getLink(region))));
+        SortedMap<String, R> answers = new TreeMap<>();
+        List<String> unreachableRegions = new ArrayList<>();
+        calls.forEach((region, call) -> {
+            try {
+                answers.put(region, Futures.join(call));
+            } catch (StatusRuntimeException e) {
+                Status.Code code = e.getStatus().getCode();
+                if (code != Status.Code.NOT_FOUND) {
+                    unreachableRegions.add(region);
+                }
+                if (code != Status.Code.NOT_FOUND && code != Status.Code.UNAVAILABLE) {
+                    LOG.warn("A call to region={} failed: {}", region, e.getMessage());
+                }
+            }
+        });
+        return new Answers<>(answers, unreachableRegions);
+    }
+}

@@ -1,0 +1,273 @@
+package io.gridshed.center.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.operator.AmendRequest;
+import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.CredentialsRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.DeviceListRequest;
+import io.gridshed.api.operator.EventPreview;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.ImportReport;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.ProgramDefinition;
+import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.api.operator.TokenDetails;
+import io.gridshed.api.operator.TokenRequest;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.DeviceImporter;
+import io.gridshed.center.service.DeviceService;
+import io.gridshed.center.service.EventService;
+import io.gridshed.center.service.ExemptionService;
+import io.gridshed.center.service.ProgramService;
+import io.gridshed.center.service.TokenService;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Maps the center's services to HTTP routes, and sets the role that each requires. */
+public final class CenterRoutes {
+    private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
+
+    private CenterRoutes() {}
+
+    public static List<Route> createRoutes(CenterServices services) {
+        return Stream.of(
+                        createEventRoutes(services.events()),
+                        createDeviceRoutes(services.devices(), services.importer()),
+                        createLimitRoutes(services.exemptions(), services.programs()),
+                        createAdministrationRoutes(services))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Route> createEventRoutes(EventService events) {
+        return List.of(
+                Route.define("POST", "/v1/event-previews", Role.VIEWER, "Preview an event without creating it")
+                        .acceptJson(EventRequest.class)
+                        .respondWithJson(
+                                EventPreview.class,
+                                request -> events.previewEvent(request.readJson(EventRequest.class))),
+                defineChange(
+                        "POST",
+                        "/v1/events",
+                        Role.DISPATCHER,
+                        "Create an event",
+                        EventRequest.class,
+                        (request, body) -> events.createEvent(getCaller(request), body)),
+                defineChange(
+                        "PATCH",
+                        "/v1/events/{event_id}",
+                        Role.DISPATCHER,
+                        "Amend an event",
+                        AmendRequest.class,
+                        (request, body) ->
+                                events.amendEvent(getCaller(request), request.getPathParameter("event_id"), body)),
+                defineChange(
+                        "POST",
+                        "/v1/events/{event_id}/cancel",
+                        Role.DISPATCHER,
+                        "Cancel an event",
+                        CancelRequest.class,
+                        (request, body) ->
+                                events.cancelEvent(getCaller(request), request.getPathParameter("event_id"), body)),
+                defineChange(
+                        "POST",
+                        "/v1/cancel-all",
+                        Role.DISPATCHER,
+                        "Cancel every event",
+                        CancelRequest.class,
+                        (request, body) -> events.cancelAllEvents(getCaller(request), body)),
+                Route.define("GET", "/v1/events", Role.VIEWER, "List events, newest first")
+                        .respondWithPage(EventSummary.class, request -> events.listEvents(request.getPageRequest())),
+                Route.define(
+                                "GET",
+                                "/v1/events/{event_id}",
+                                Role.VIEWER,
+                                "Read an event with its live state and rounds")
+                        .addQueryParameter("after_round", "Return only the rounds with a higher number.")
+                        .respondWithJson(
+                                EventStatus.class,
+                                request -> events.getEventStatus(
+                                        request.getPathParameter("event_id"),
+                                        request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
+                                                .orElse(0L)
+                                                .intValue())),
+                Route.define(
+                                "GET",
+                                "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",
+                                Role.VIEWER,
+                                "List the devices that a round added and released")
+                        .respondWithStream(
+                                Route.CSV,
+                                (request, output) -> events.writeRoundDevices(
+                                        request.getPathParameter("event_id"),
+                                        request.getPathParameter("region"),
+                                        (int) request.getIntegerPathParameter("round", 1, Integer.MAX_VALUE),
+                                        output)));
+    }
+
+    private static List<Route> createDeviceRoutes(DeviceService devices, DeviceImporter importer) {
+        return List.of(
+                Route.define("POST", "/v1/devices", Role.ADMINISTRATOR, "Enroll and update devices from a CSV file")
+                        .acceptStream(Route.CSV, MAX_DEVICE_FILE_BYTES)
+                        .addQueryParameter("dry_run", "If true, check the file and change nothing.")
+                        .addQueryParameter("file_name", "The name that errors and the audit log use.")
+                        .respondWith(
+                                new Route.Content(Route.JSON_LINES, ImportReport.class),
+                                (request, output) -> importDevices(importer, request, output)),
+                Route.define(
+                                "GET",
+                                "/v1/devices/{device_id}",
+                                Role.VIEWER,
+                                "Read a device with its live state and commands")
+                        .respondWithJson(
+                                DeviceDetails.class,
+                                request -> devices.getDevice(request.getPathParameter("device_id"))),
+                Route.define(
+                                "POST",
+                                "/v1/credential-exports",
+                                Role.ADMINISTRATOR,
+                                "Export device keys and bootstrap addresses")
+                        .acceptJson(CredentialsRequest.class)
+                        .respondWithStream(
+                                Route.CSV,
+                                (request, output) -> devices.exportCredentials(
+                                        request.getPrincipal().name(),
+                                        request.readJson(CredentialsRequest.class),
+                                        output)),
+                defineChange(
+                        "POST",
+                        "/v1/device-moves",
+                        Role.ADMINISTRATOR,
+                        "Move devices to another region",
+                        MoveRequest.class,
+                        (request, body) -> devices.moveDevices(getCaller(request), body)),
+                defineChange(
+                        "POST",
+                        "/v1/device-removals",
+                        Role.ADMINISTRATOR,
+                        "Remove devices",
+                        DeviceListRequest.class,
+                        (request, body) -> devices.removeDevices(getCaller(request), body)),
+                defineChange(
+                        "POST",
+                        "/v1/key-rotations",
+                        Role.ADMINISTRATOR,
+                        "Revoke the keys of devices and derive new ones",
+                        DeviceListRequest.class,
+                        (request, body) -> devices.rotateKeys(getCaller(request), body)));
+    }
+
+    private static List<Route> createLimitRoutes(ExemptionService exemptions, ProgramService programs) {
+        return List.of(
+                defineChange(
+                        "POST",
+                        "/v1/exemptions",
+                        Role.DISPATCHER,
+                        "Add an exemption or an opt-out",
+                        ExemptionRequest.class,
+                        (request, body) -> exemptions.addExemption(getCaller(request), body)),
+                Route.define("GET", "/v1/exemptions", Role.VIEWER, "List the exemptions and opt-outs in force")
+                        .respondWithPage(
+                                Exemption.class, request -> exemptions.listExemptions(request.getPageRequest())),
+                Route.define(
+                                "DELETE",
+                                "/v1/exemptions/{exemption_id}",
+                                Role.ADMINISTRATOR,
+                                "Remove an exemption or an opt-out")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> exemptions.removeExemption(
+                                        getCaller(request), request.getPathParameter("exemption_id"))),
+                defineChange(
+                        "PUT",
+                        "/v1/programs/{name}",
+                        Role.ADMINISTRATOR,
+                        "Set a program's limits",
+                        ProgramLimits.class,
+                        (request, body) ->
+                                programs.putProgram(getCaller(request), request.getPathParameter("name"), body)),
+                Route.define("GET", "/v1/programs", Role.VIEWER, "List programs")
+                        .respondWithPage(
+                                ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
+    }
+
+    private static List<Route> createAdministrationRoutes(CenterServices services) {
+        TokenService tokens = services.tokens();
+        return List.of(
+                Route.define("POST", "/v1/tokens", Role.ADMINISTRATOR, "Issue a bearer token")
+                        .acceptJson(TokenRequest.class)
+                        .respondWithJson(
+                                TokenDetails.class,
+                                request -> tokens.issueToken(getCaller(request), request.readJson(TokenRequest.class))),
+                Route.define("GET", "/v1/tokens", Role.ADMINISTRATOR, "List tokens")
+                        .respondWithPage(TokenDetails.class, request -> tokens.listTokens(request.getPageRequest())),
+                Route.define("DELETE", "/v1/tokens/{token_id}", Role.ADMINISTRATOR, "Revoke a token")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> tokens.revokeToken(
+                                        getCaller(request),
+                                        request.getPrincipal().tokenId(),
+                                        request.getPathParameter("token_id"))),
+                Route.define("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
+                        .respondWithPage(
+                                AuditEntry.class, request -> services.audit().listEntries(request.getPageRequest())),
+                Route.define("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
+                        .respondWithJson(
+                                ClusterHealth.class, _ -> services.regions().getHealth()),
+                Route.define(
+                                "POST",
+                                "/v1/regions/{region}/rebuild",
+                                Role.ADMINISTRATOR,
+                                "Rebuild a region's empty cell under a new epoch")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> services.regions()
+                                        .rebuildCell(getCaller(request), request.getPathParameter("region"))));
+    }
+
+    private static void importDevices(DeviceImporter importer, Request request, OutputStream output)
+            throws IOException {
+        importer.importDevices(
+                request.getPrincipal().name(),
+                request.findQueryParameter("file_name").orElse("request body"),
+                request.openBody(),
+                request.getBooleanQueryParameter("dry_run"),
+                report -> {
+                    output.write((Mappers.JSON.writeValueAsString(report) + "\n").getBytes(UTF_8));
+                    output.flush();
+                });
+    }
+
+    private static <T> Route defineChange(
+            String method,
+            String path,
+            Role role,
+            String summary,
+            Class<T> bodyType,
+            BiFunction<Request, T, OperationResponse> change) {
+        return Route.define(method, path, role, summary)
+                .acceptJson(bodyType)
+                .respondWithJson(OperationResponse.class, request -> change.apply(request, request.readJson(bodyType)));
+    }
+
+    private static Caller getCaller(Request request) {
+        return new Caller(request.getPrincipal().name(), request.getIdempotencyKey());
+    }
+}

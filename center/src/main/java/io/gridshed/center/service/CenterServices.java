@@ -1,0 +1,37 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
+
+/**
+ * All operations of the center, for the HTTP routes and any other front end. Every method is thread-safe and may block.
+ * A refusal or an unknown outcome is a {@link ProblemException}; invalid input is an {@link InvalidInputException}.
+ * Callers check roles.
+ */
+public record CenterServices(
+        EventService events,
+        DeviceService devices,
+        DeviceImporter importer,
+        ExemptionService exemptions,
+        ProgramService programs,
+        TokenService tokens,
+        AuditService audit,
+        RegionService regions) {
+
+    public static CenterServices create(
+            NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        return new CenterServices(
+                new EventService(context.config(), settings, replica, links),
+                new DeviceService(context, settings, replica, links),
+                new DeviceImporter(context, settings, replica),
+                new ExemptionService(settings, replica),
+                new ProgramService(settings, replica),
+                new TokenService(
+                        settings, replica, new TokenAuthority(context.secrets().readTokenSecret())),
+                new AuditService(replica),
+                new RegionService(context, settings, replica, links));
+    }
+}

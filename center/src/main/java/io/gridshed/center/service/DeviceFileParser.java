@@ -1,0 +1,156 @@
+package io.gridshed.center.service;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.IntColumn;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
+import java.util.Locale;
+
+/** Checks the rows of a device file one by one, against each other and against the directory. */
+final class DeviceFileParser {
+    static final List<String> REQUIRED_COLUMNS = List.of("device_id", "region", "device_type", "rated_kw");
+
+    /** No appliance in a home comes near it, so a higher value is in watts by mistake. */
+    private static final double MAX_RATED_KW = 350;
+
+    private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
+
+    private final CsvReader reader;
+    private final List<String> regions;
+    private final DeviceDirectory directory;
+    private final DeviceIdTable seenIds = new DeviceIdTable();
+    private final IntColumn lineNumbers = new IntColumn();
+    private final Column deviceId;
+    private final Column region;
+    private final Column deviceType;
+    private final Column ratedKw;
+    private final Column homeId;
+    private final Column substation;
+    private final Column feeder;
+    private final Column program;
+    private final Column comfortMin;
+    private final Column comfortMax;
+
+    enum Change {
+        NEW,
+        UPDATED,
+        UNCHANGED
+    }
+
+    record Row(String region, DeviceRecord device, Change change) {}
+
+    DeviceFileParser(CsvReader reader, List<String> regions, DeviceDirectory directory) {
+        this.reader = reader;
+        this.regions = regions;
+        this.directory = directory;
+        deviceId = reader.getColumn("device_id");
+        region = reader.getColumn("region");
+        deviceType = reader.getColumn("device_type");
+        ratedKw = reader.getColumn("rated_kw");
+        homeId = reader.getColumn("home_id");
+        substation = reader.getColumn("substation");
+        feeder = reader.getColumn("feeder");
+        program = reader.getColumn("program");
+        comfortMin = reader.getColumn("comfort_min");
+        comfortMax = reader.getColumn("comfort_max");
+    }
+
+    /** Parses the reader's current row. A column that the file lacks keeps the value of an enrolled device. */
+    Row parseRow() {
+        String id = parseDeviceId();
+        String regionName = parseRegion();
+        int index = directory.findDeviceIndex(id);
+        if (index == DeviceIdTable.NOT_FOUND) {
+            return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id)), Change.NEW);
+        }
+        DeviceRecord enrolled = directory.getRecord(index);
+        DeviceRecord device = parseAttributes(enrolled.toBuilder());
+        String currentRegion = directory.getFinalRegion(index);
+        if (currentRegion.isEmpty()) {
+            return new Row(regionName, device, Change.NEW);
+        }
+        if (!currentRegion.equals(regionName)) {
+            throw region.createError("differs from the region of device_id='%s', which is %s; use 'device move'"
+                    .formatted(id, currentRegion));
+        }
+        return new Row(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
+    }
+
+    private String parseDeviceId() {
+        String id = checkIdentifier(deviceId, deviceId.getText());
+        int earlierCount = seenIds.getCount();
+        int position = seenIds.addId(id);
+        if (position < earlierCount) {
+            throw deviceId.createError("is also on line " + lineNumbers.getValue(position));
+        }
+        lineNumbers.setValue(position, Math.toIntExact(reader.getLineNumber()));
+        return id;
+    }
+
+    private String parseRegion() {
+        int index = regions.indexOf(region.getText().toLowerCase(Locale.ROOT));
+        if (index < 0) {
+            throw region.createError("is not one of " + regions);
+        }
+        return regions.get(index);
+    }
+
+    private DeviceRecord parseAttributes(DeviceRecord.Builder device) {
+        DeviceType type = DeviceType.findByName(deviceType.getText())
+                .orElseThrow(() -> deviceType.createError(
+                        "is not one of " + Lists.transform(DeviceType.ALL, DeviceType::getExternalName)));
+        double kilowatts = ratedKw.getDouble();
+        if (kilowatts < 0 || kilowatts > MAX_RATED_KW) {
+            throw ratedKw.createError("must be from 0 to " + (int) MAX_RATED_KW + " kW");
+        }
+        device.setDeviceType(type.ordinal())
+                .setRatedWatts((int) Math.round(kilowatts * 1000))
+                .setHomeId(parseLabel(homeId, device.getHomeId()))
+                .setSubstation(parseLabel(substation, device.getSubstation()))
+                .setFeeder(parseLabel(feeder, device.getFeeder()))
+                .setProgram(parseLabel(program, device.getProgram()))
+                .setComfortMinimumTenths(parseComfortBound(comfortMin, type, device.getComfortMinimumTenths()))
+                .setComfortMaximumTenths(parseComfortBound(comfortMax, type, device.getComfortMaximumTenths()));
+        if (device.getComfortMaximumTenths() != 0
+                && device.getComfortMaximumTenths() <= device.getComfortMinimumTenths()) {
+            throw reader.createError("comfort_max=%s must be above comfort_min=%s"
+                    .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
+        }
+        return device.build();
+    }
+
+    private static String parseLabel(Column column, String enrolledValue) {
+        return column.isPresent() ? checkIdentifier(column, column.getOptionalText()) : enrolledValue;
+    }
+
+    /** The limit for thermostats rejects degrees Fahrenheit, which would disable the protection. */
+    private static int parseComfortBound(Column column, DeviceType type, int enrolledTenths) {
+        if (column.isEmpty()) {
+            return column.isPresent() ? 0 : enrolledTenths;
+        }
+        double bound = column.getDouble();
+        int maxBound = type == DeviceType.THERMOSTAT ? 45 : ComfortLimit.MAX_TENTHS / 10;
+        if (bound < 0 || bound > maxBound) {
+            boolean isTemperature = type == DeviceType.THERMOSTAT || type == DeviceType.WATER_HEATER;
+            throw column.createError(
+                    "must be from 0 to %d %s".formatted(maxBound, isTemperature ? "degrees Celsius" : "percent"));
+        }
+        return (int) Math.round(bound * 10);
+    }
+
+    private static String checkIdentifier(Column column, String text) {
+        if (Utf8.encodedLength(text) > DeviceIdTable.MAX_ID_BYTES || CONTROL_CHARACTER.matchesAnyOf(text)) {
+            throw column.createError(
+                    "must have at most " + DeviceIdTable.MAX_ID_BYTES + " bytes and no control character");
+        }
+        return text;
+    }
+}

@@ -1,0 +1,202 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ImportReport;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.Futures;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Imports device files: checks the whole file, commits its batches, and waits for the regions to confirm them. */
+public final class DeviceImporter {
+    /** Enough to overlap replication with applying, and few enough that a cancel does not queue behind many. */
+    private static final int MAX_IN_FLIGHT_BATCH_COUNT = 3;
+
+    private static final int MAX_OUTBOX_ITEM_COUNT = 20_000;
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeContext context;
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RequestRunner runner;
+    private final Semaphore importPermit = new Semaphore(1);
+
+    /** Receives the reports of an import. The last has an outcome. */
+    @FunctionalInterface
+    public interface ReportListener {
+        void acceptReport(ImportReport report) throws IOException;
+    }
+
+    DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
+        this.context = context;
+        this.settings = settings;
+        this.replica = replica;
+        runner = new RequestRunner(replica);
+    }
+
+    /** Throws before the first report if the file is invalid, and has then changed nothing. */
+    public void importDevices(
+            String principal, String fileName, InputStream file, boolean isDryRun, ReportListener listener)
+            throws IOException {
+        if (!importPermit.tryAcquire()) {
+            throw ProblemType.REFUSED.createException("Another import is running on this node");
+        }
+        try (var staged = new StagedImport(context.dataDirectory())) {
+            List<String> regions = context.config().getRegionNames();
+            if (replica.readCurrent(state -> state.getOutbox().countItems(regions, Long.MAX_VALUE))
+                    > MAX_OUTBOX_ITEM_COUNT) {
+                throw ProblemType.REFUSED.createException(
+                        "More than " + MAX_OUTBOX_ITEM_COUNT + " registry changes are undelivered");
+            }
+            try (CsvReader reader = CsvReader.open(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
+                staged.stageRows(reader, regions, replica.read(CenterState::getDirectory));
+            }
+            var run = new ImportRun(staged, isDryRun, listener);
+            if (isDryRun) {
+                run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", 0);
+            } else {
+                run.commitFile(principal, fileName);
+            }
+        } finally {
+            importPermit.release();
+        }
+    }
+
+    private final class ImportRun {
+        private final StagedImport staged;
+        private final boolean isDryRun;
+        private final ReportListener listener;
+        private final Set<String> regions;
+        private long committedCount;
+        private long lastReportNanos = context.timeSource().getMonotonicNanos();
+        private @Nullable String conflict;
+
+        private record Append(int deviceCount, CompletableFuture<AppliedEntry> result) {}
+
+        ImportRun(StagedImport staged, boolean isDryRun, ReportListener listener) {
+            this.staged = staged;
+            this.isDryRun = isDryRun;
+            this.listener = listener;
+            regions = staged.getRowCountByRegion().keySet();
+        }
+
+        void commitFile(String principal, String fileName) throws IOException {
+            String requestId = runner.recordAction(
+                    principal,
+                    "import_devices",
+                    List.of(
+                            fileName,
+                            Map.of("new", staged.getRowCount(DeviceFileParser.Change.NEW)),
+                            Map.of("updated", staged.getRowCount(DeviceFileParser.Change.UPDATED))));
+            try {
+                commitBatches(requestId);
+            } catch (LogUnavailableException | OutcomeUnknownException e) {
+                sendReport(
+                        Outcome.UNKNOWN,
+                        "The import is incomplete (" + e.getMessage() + "). Import the same file again.",
+                        Long.MAX_VALUE);
+                return;
+            }
+            // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
+            long lastSequence = replica.read(state -> state.getOutbox().getLastSequence());
+            boolean isDelivered = awaitDelivery(lastSequence);
+            if (conflict != null) {
+                sendReport(Outcome.UNKNOWN, conflict, lastSequence);
+            } else if (isDelivered) {
+                sendReport(Outcome.ACKNOWLEDGED, null, lastSequence);
+            } else {
+                sendReport(
+                        Outcome.PENDING,
+                        "Committed at the center. Delivery to the pending regions continues.",
+                        lastSequence);
+            }
+        }
+
+        private void commitBatches(String requestId) throws IOException {
+            Deque<Append> inFlight = new ArrayDeque<>();
+            for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
+                if (inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT) {
+                    awaitCommit(inFlight.removeFirst());
+                }
+                var entry = CenterEntry.newBuilder()
+                        .setImportDevices(batch.get().toBuilder().setRequestId(requestId));
+                inFlight.addLast(new Append(batch.get().getDevicesCount(), replica.appendAsync(entry)));
+            }
+            for (Append append : inFlight) {
+                awaitCommit(append);
+            }
+        }
+
+        private void awaitCommit(Append append) throws IOException {
+            Decision decision =
+                    CenterReplica.parseDecision(Futures.join(append.result()).result());
+            if (decision.hasRefusal()) {
+                conflict = decision.getRefusal().getDetail();
+            }
+            committedCount += append.deviceCount();
+            sendProgress();
+        }
+
+        /** Waits for as long as the regions keep confirming batches. */
+        private boolean awaitDelivery(long lastSequence) throws IOException {
+            Function<CenterState, Integer> countPending =
+                    state -> state.getOutbox().countItems(regions, lastSequence);
+            while (true) {
+                int pendingCount = replica.read(countPending);
+                if (pendingCount == 0) {
+                    return true;
+                }
+                if (!replica.awaitCondition(
+                        settings.exemptionTimeout(), state -> countPending.apply(state) < pendingCount)) {
+                    return false;
+                }
+                sendProgress();
+            }
+        }
+
+        private void sendProgress() throws IOException {
+            long nowNanos = context.timeSource().getMonotonicNanos();
+            if (nowNanos - lastReportNanos >= PROGRESS_INTERVAL.toNanos()) {
+                lastReportNanos = nowNanos;
+                sendReport(null, null, Long.MAX_VALUE);
+            }
+        }
+
+        void sendReport(@Nullable Outcome outcome, @Nullable String detail, long lastSequence) throws IOException {
+            listener.acceptReport(replica.read(state -> new ImportReport(
+                    outcome,
+                    detail,
+                    isDryRun,
+                    staged.getRowCount(),
+                    staged.getRowCount(DeviceFileParser.Change.NEW),
+                    staged.getRowCount(DeviceFileParser.Change.UPDATED),
+                    staged.getRowCount(DeviceFileParser.Change.UNCHANGED),
+                    committedCount,
+                    state.getOutbox().countItems(regions, lastSequence),
+                    staged.getRowCountByRegion(),
+                    regions.stream()
+                            .filter(region -> state.getOutbox().countItems(List.of(region), lastSequence) > 0)
+                            .toList())));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.gridshed.center.service;
+
+import com.google.common.collect.Maps;
+import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.BootstrapNodes;
+import io.gridshed.api.operator.CredentialsRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.DeviceListRequest;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DirectoryEntry;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Reads, moves and removes devices, and manages their keys. */
+public final class DeviceService {
+    private final NodeContext context;
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RegionLinks links;
+    private final RequestRunner runner;
+
+    DeviceService(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.context = context;
+        this.settings = settings;
+        this.replica = replica;
+        this.links = links;
+        runner = new RequestRunner(replica);
+    }
+
+    public DeviceDetails getDevice(String deviceId) {
+        DirectoryEntry entry = replica.readCurrent(
+                state -> state.getDirectory().getEntry(getDeviceIndex(state.getDirectory(), deviceId)));
+        DeviceDetails.Enrollment enrollment = switch (entry.getOwnership()) {
+            case DEVICE_OWNERSHIP_RELEASING -> DeviceDetails.Enrollment.RELEASING;
+            case DEVICE_OWNERSHIP_REMOVED -> DeviceDetails.Enrollment.REMOVED;
+            default -> DeviceDetails.Enrollment.ENROLLED;
+        };
+        RegionDeviceStatus status = links.callRegions(
+                        List.of(entry.getRegion()), link -> link.fetchDeviceStatus(deviceId))
+                .byRegion()
+                .get(entry.getRegion());
+        return RegionViews.describeDevice(
+                entry.getDevice(), entry.getRegion(), enrollment, entry.getDestinationRegion(), status);
+    }
+
+    public OperationResponse moveDevices(Caller caller, MoveRequest request) {
+        context.config().getRegion(request.destinationRegion());
+        return releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
+    }
+
+    public OperationResponse removeDevices(Caller caller, DeviceListRequest request) {
+        return releaseDevices(caller, "remove_devices", request, request.deviceIds(), "");
+    }
+
+    /** Revokes the devices' keys. They cannot connect until their new credentials are installed. */
+    public OperationResponse rotateKeys(Caller caller, DeviceListRequest request) {
+        Decision decision = runner.commitRequest(
+                caller,
+                "rotate_keys",
+                request,
+                operation -> operation.getRotateKeysBuilder().addAllDeviceIds(request.deviceIds()));
+        return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
+    /** Writes the credentials of the selected devices as CSV, after recording the export in the audit log. */
+    public void exportCredentials(String principal, CredentialsRequest request, OutputStream output)
+            throws IOException {
+        String selectedRegion = request.region();
+        if (selectedRegion != null) {
+            context.config().getRegion(selectedRegion);
+        }
+        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+        List<String> deviceIds = request.deviceIds();
+        int[] indexes = deviceIds == null
+                ? IntStream.range(0, directory.getDeviceCount()).toArray()
+                : deviceIds.stream()
+                        .mapToInt(deviceId -> getEnrolledDeviceIndex(directory, deviceId))
+                        .toArray();
+        runner.recordAction(principal, "export_credentials", request);
+        Map<String, String> bootstrapNodes = Maps.toMap(
+                context.config().getRegionNames(),
+                region ->
+                        BootstrapNodes.createNodeList(context.config(), region).toString());
+        var deriver = new DeviceKeyDeriver(context.secrets().readDeviceSecret());
+        var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
+        for (int index : indexes) {
+            String region = directory.getFinalRegion(index);
+            String nodes = bootstrapNodes.get(region);
+            if (nodes != null && (selectedRegion == null || selectedRegion.equals(region))) {
+                String deviceId = directory.getDeviceId(index);
+                byte[] key = deriver.deriveKey(deviceId, directory.getKeyGeneration(index));
+                writer.addText(deviceId)
+                        .addText(HexFormat.of().formatHex(key))
+                        .addText(nodes)
+                        .addText(region)
+                        .endRow();
+            }
+        }
+        writer.close();
+    }
+
+    private OperationResponse releaseDevices(
+            Caller caller, String action, Object request, List<String> deviceIds, String destination) {
+        Decision decision = runner.commitRequest(
+                caller,
+                action,
+                request,
+                operation -> operation
+                        .getReleaseDevicesBuilder()
+                        .addAllDeviceIds(deviceIds)
+                        .setDestinationRegion(destination));
+        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+    }
+
+    private static int getDeviceIndex(DeviceDirectory directory, String deviceId) {
+        int index = directory.findDeviceIndex(deviceId);
+        if (index == DeviceIdTable.NOT_FOUND) {
+            throw ProblemType.NOT_FOUND.createException("Unknown device_id: " + deviceId);
+        }
+        return index;
+    }
+
+    private static int getEnrolledDeviceIndex(DeviceDirectory directory, String deviceId) {
+        int index = getDeviceIndex(directory, deviceId);
+        if (directory.getFinalRegion(index).isEmpty()) {
+            throw ProblemType.NOT_FOUND.createException("device_id=" + deviceId + " was removed");
+        }
+        return index;
+    }
+}

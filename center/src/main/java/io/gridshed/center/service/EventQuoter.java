@@ -1,0 +1,209 @@
+package io.gridshed.center.service;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.EventPreview;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.EventGuards;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.GuardLimits;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.dispatch.SupplyCurve;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.protocol.message.DeviceType;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Turns a request into an event record, and asks the regions in its scope for their capacity. */
+final class EventQuoter {
+    private final ClusterConfig config;
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RegionLinks links;
+
+    /** The regions that hold devices in an event's scope or, if there are none, the reason. */
+    private record ScopeResolution(Set<String> regions, Optional<String> error) {}
+
+    EventQuoter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.config = config;
+        this.settings = settings;
+        this.replica = replica;
+        this.links = links;
+    }
+
+    /** Sets {@code operation} to the creation of the event or, if its scope or times are wrong, to a refusal. */
+    void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
+        EventRecord draft = createDraft(request, operation.getRequestId());
+        ScopeResolution scope = resolveScope(draft);
+        Optional<String> error = scope.error().or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()));
+        if (error.isPresent()) {
+            operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
+            return;
+        }
+        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        CreateEvent.Builder creation = operation
+                .getCreateEventBuilder()
+                .setEvent(draft)
+                .putAllCapacityWatts(Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts))
+                .addAllUnreachableRegions(quotes.unreachableRegions());
+        if (!Boolean.TRUE.equals(request.confirm())) {
+            creation.setGuardLimits(getGuardLimits());
+        }
+    }
+
+    EventPreview previewEvent(EventRequest request) {
+        EventRecord draft = createDraft(request, "preview");
+        ScopeResolution scope = resolveScope(draft);
+        scope.error()
+                .or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()))
+                .ifPresent(error -> {
+                    throw new InvalidInputException(error);
+                });
+        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        Map<String, Double> capacities = Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts);
+        Map<String, Long> shares =
+                capacities.isEmpty() ? Map.of() : RegionShares.splitTarget(draft.getTargetWatts(), capacities);
+        List<EventPreview.Region> regions = new ArrayList<>();
+        quotes.byRegion()
+                .forEach((region, quote) -> regions.add(describeQuote(region, quote, shares.getOrDefault(region, 0L))));
+        double initialWatts = capacities.values().stream().reduce(0.0, Double::sum);
+        double sustainedWatts = computeSustainedWatts(quotes.byRegion().values(), initialWatts);
+        return new EventPreview(
+                RegionViews.toMegawatts(draft.getTargetWatts()),
+                Instant.ofEpochMilli(draft.getStartMillis()),
+                Instant.ofEpochMilli(draft.getEndMillis()),
+                Instant.ofEpochMilli(EventTable.getHardEndMillis(draft)),
+                RegionViews.toMegawatts(sustainedWatts),
+                RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
+                regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
+                regions,
+                quotes.unreachableRegions(),
+                EventGuards.findWarnings(
+                        draft.toBuilder().setQuotedCapacityWatts(initialWatts).build(), getGuardLimits()));
+    }
+
+    GuardLimits getGuardLimits() {
+        return GuardLimits.newBuilder()
+                .setMaxCapacityFactor(settings.guardCapacityFactor())
+                .setMaxDurationMillis(settings.guardDuration().toMillis())
+                .build();
+    }
+
+    /** A start in the past becomes now, so that no result is computed for a time before the request. */
+    private EventRecord createDraft(EventRequest request, String requestId) {
+        long startMillis = Math.max(replica.getEpochMillis(), RegionViews.toEpochMillis(request.start()));
+        Instant end = request.end();
+        long endMillis = end == null ? startMillis + requireNonNull(request.durationS()) * 1000 : end.toEpochMilli();
+        Long restoreWindowS = request.restoreWindowS();
+        long defaultWindowMillis = Math.clamp(
+                (endMillis - startMillis) / 10,
+                0,
+                settings.maxDefaultRestoreWindow().toMillis());
+        Scope scope = requireNonNullElse(request.scope(), Scope.ALL);
+        return EventRecord.newBuilder()
+                .setEventId(requireNonNullElse(request.eventId(), RegionViews.deriveId("e-", requestId)))
+                .setName(Strings.nullToEmpty(request.name()))
+                .addAllNamedRegions(requireNonNullElse(scope.regions(), List.of()))
+                .setScope(EventScope.newBuilder()
+                        .addAllSubstations(requireNonNullElse(scope.substations(), List.of()))
+                        .addAllFeeders(requireNonNullElse(scope.feeders(), List.of()))
+                        .addAllDeviceTypes(requireNonNullElse(scope.deviceTypes(), List.<DeviceType>of()).stream()
+                                .map(DeviceType::ordinal)
+                                .distinct()
+                                .toList()))
+                .setTargetWatts(RegionViews.toWatts(request.targetMw()))
+                .setStartMillis(startMillis)
+                .setEndMillis(endMillis)
+                .setRestoreWindowMillis(restoreWindowS == null ? defaultWindowMillis : restoreWindowS * 1000)
+                .setRampInMillis(requireNonNullElse(request.rampInS(), 0L) * 1000)
+                .setPriority(requireNonNullElse(request.priority(), EventRequest.DEFAULT_PRIORITY))
+                .build();
+    }
+
+    /** Leaves out the regions without the named feeders and substations, so that their state cannot delay the event. */
+    private ScopeResolution resolveScope(EventRecord draft) {
+        draft.getNamedRegionsList().forEach(links::getLink);
+        Set<String> regions =
+                new TreeSet<>(draft.getNamedRegionsCount() > 0 ? draft.getNamedRegionsList() : config.getRegionNames());
+        EventScope scope = draft.getScope();
+        if (scope.getSubstationsCount() + scope.getFeedersCount() == 0) {
+            return new ScopeResolution(regions, Optional.empty());
+        }
+        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+        List<String> errors = new ArrayList<>();
+        for (var field : List.of(
+                Map.entry("scope.substations", directory.matchSubstations(scope.getSubstationsList())),
+                Map.entry("scope.feeders", directory.matchFeeders(scope.getFeedersList())))) {
+            DeviceDirectory.LabelMatch match = field.getValue();
+            if (!match.unknownLabels().isEmpty()) {
+                errors.add("No enrolled device has %s=%s"
+                        .formatted(field.getKey(), Iterables.limit(match.unknownLabels(), 5)));
+            } else if (!match.regions().isEmpty()) {
+                regions.retainAll(match.regions());
+            }
+        }
+        if (regions.isEmpty()) {
+            errors.add("No region has devices that match every part of the scope");
+        }
+        return new ScopeResolution(regions, errors.stream().findFirst());
+    }
+
+    private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
+        EventSpec spec =
+                EventTable.createSpec(draft, Share.newBuilder().setRevision(1).build());
+        return links.callRegions(regions, link -> link.fetchQuote(spec));
+    }
+
+    private EventPreview.Region describeQuote(String region, CapacityQuote quote, long shareWatts) {
+        return new EventPreview.Region(
+                region,
+                config.getRegion(region).timeZone(),
+                RegionViews.toMegawatts(shareWatts),
+                RegionViews.toMegawatts(quote.getCapacityWatts()),
+                quote.getHourlyCapacityWattsList().stream()
+                        .map(RegionViews::toMegawatts)
+                        .toList(),
+                quote.getCandidateCount(),
+                SupplyCurve.countDevicesNeeded(quote, (double) shareWatts));
+    }
+
+    /** Returns the lowest total over the start and the hours of the event. */
+    private static double computeSustainedWatts(Collection<CapacityQuote> quotes, double initialWatts) {
+        int hourCount = quotes.stream()
+                .mapToInt(CapacityQuote::getHourlyCapacityWattsCount)
+                .max()
+                .orElse(0);
+        return IntStream.range(0, hourCount)
+                .mapToDouble(hour -> quotes.stream()
+                        .mapToDouble(quote -> Iterables.get(quote.getHourlyCapacityWattsList(), hour, 0.0))
+                        .sum())
+                .reduce(initialWatts, Math::min);
+    }
+}

@@ -1,0 +1,133 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.AmendRequest;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.EventPreview;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.region.proto.RoundDevices;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Previews, creates, amends, cancels and reads events. */
+public final class EventService {
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RegionLinks links;
+    private final RequestRunner runner;
+    private final EventQuoter quoter;
+
+    EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.settings = settings;
+        this.replica = replica;
+        this.links = links;
+        runner = new RequestRunner(replica);
+        quoter = new EventQuoter(config, settings, replica, links);
+    }
+
+    public EventPreview previewEvent(EventRequest request) {
+        return quoter.previewEvent(request);
+    }
+
+    /** Quotes, commits and delivers a new event. */
+    public OperationResponse createEvent(Caller caller, EventRequest request) {
+        return runRequest(caller, "create_event", request, operation -> quoter.prepareCreation(request, operation));
+    }
+
+    public OperationResponse amendEvent(Caller caller, String eventId, AmendRequest request) {
+        Checks.checkName("event_id", eventId);
+        AmendEvent.Builder amendment = AmendEvent.newBuilder().setEventId(eventId);
+        Optional.ofNullable(request.targetMw()).map(RegionViews::toWatts).ifPresent(amendment::setTargetWatts);
+        Optional.ofNullable(request.end()).map(Instant::toEpochMilli).ifPresent(amendment::setEndMillis);
+        Optional.ofNullable(request.restoreWindowS())
+                .ifPresent(seconds -> amendment.setRestoreWindowMillis(seconds * 1000));
+        if (!Boolean.TRUE.equals(request.confirm())) {
+            amendment.setGuardLimits(quoter.getGuardLimits());
+        }
+        return runRequest(
+                caller, "amend_event", List.of(eventId, request), operation -> operation.setAmendEvent(amendment));
+    }
+
+    public OperationResponse cancelEvent(Caller caller, String eventId, CancelRequest request) {
+        Checks.checkName("event_id", eventId);
+        CancelEvents.Builder cancel =
+                CancelEvents.newBuilder().setEventId(eventId).setRampMillis(request.getRampMillis());
+        return runRequest(
+                caller, "cancel_event", List.of(eventId, request), operation -> operation.setCancelEvents(cancel));
+    }
+
+    /** Cancels every event that exists when the request commits. */
+    public OperationResponse cancelAllEvents(Caller caller, CancelRequest request) {
+        CancelEvents.Builder cancel = CancelEvents.newBuilder().setRampMillis(request.getRampMillis());
+        return runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel));
+    }
+
+    /** Returns the event with the live state of its regions, and their rounds that follow {@code afterRound}. */
+    public EventStatus getEventStatus(String eventId, int afterRound) {
+        EventRecord event = getEvent(eventId);
+        var answers =
+                links.callRegions(event.getSharesMap().keySet(), link -> link.fetchEventStatus(eventId, afterRound));
+        List<RegionEventStatus> regions = new ArrayList<>();
+        answers.byRegion().forEach((region, status) -> regions.add(RegionViews.describeEvent(region, status)));
+        return EventViews.describeStatus(event, regions, answers.unreachableRegions(), replica.getEpochMillis());
+    }
+
+    /** Lists the events, newest first. */
+    public Page<EventSummary> listEvents(PageRequest page) {
+        long beforeNumber = page.getNumericCursor(Long.MAX_VALUE);
+        return Page.collect(
+                replica.readCurrent(state -> state.getEvents().listEvents()).reversed().stream()
+                        .filter(event -> event.getEventNumber() < beforeNumber),
+                page.limit(),
+                event -> Long.toString(event.getEventNumber()),
+                event -> EventViews.summarizeEvent(event, replica.getEpochMillis()));
+    }
+
+    /** Writes the devices that one round added and released, as CSV. */
+    public void writeRoundDevices(String eventId, String region, int round, OutputStream output) throws IOException {
+        List<RoundDevices> chunks = links.getLink(region).fetchRoundDevices(eventId, round);
+        var writer = new CsvWriter(output, List.of("device_id", "change"));
+        for (RoundDevices chunk : chunks) {
+            for (String deviceId : chunk.getAddedDeviceIdsList()) {
+                writer.addText(deviceId).addText("added").endRow();
+            }
+            for (String deviceId : chunk.getReleasedDeviceIdsList()) {
+                writer.addText(deviceId).addText("released").endRow();
+            }
+        }
+        writer.close();
+    }
+
+    private EventRecord getEvent(String eventId) {
+        return replica.readCurrent(state -> state.getEvents().findEvent(eventId))
+                .orElseThrow(() -> ProblemType.NOT_FOUND.createException("Unknown event_id: " + eventId));
+    }
+
+    private OperationResponse runRequest(
+            Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
+        return runner.awaitDelivery(
+                runner.commitRequest(caller, action, arguments, setOperation), settings.deliveryTimeout());
+    }
+}

@@ -1,0 +1,92 @@
+package io.gridshed.center.service;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
+import io.gridshed.api.operator.EventState;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.Share;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Builds the operator API's descriptions of events. */
+final class EventViews {
+    private EventViews() {}
+
+    static EventSummary summarizeEvent(EventRecord event, long nowMillis) {
+        return new EventSummary(
+                event.getEventId(),
+                Strings.emptyToNull(event.getName()),
+                getState(event, nowMillis),
+                event.getRevision(),
+                RegionViews.describeScope(event.getNamedRegionsList(), event.getScope()),
+                RegionViews.toMegawatts(event.getTargetWatts()),
+                Instant.ofEpochMilli(event.getStartMillis()),
+                Instant.ofEpochMilli(event.getEndMillis()),
+                Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
+                event.getPriority(),
+                new TreeMap<>(Maps.transformValues(
+                        event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))));
+    }
+
+    static EventStatus describeStatus(
+            EventRecord event, List<RegionEventStatus> regions, List<String> unreachableRegions, long nowMillis) {
+        EventSummary summary = summarizeEvent(event, nowMillis);
+        boolean isRunning = summary.state() == EventState.ACTIVE || summary.state() == EventState.SCHEDULED;
+        return new EventStatus(
+                summary,
+                regions.stream()
+                        .map(RegionEventStatus::measuredMw)
+                        .filter(Objects::nonNull)
+                        .reduce(EventViews::addMegawatts)
+                        .orElse(null),
+                isRunning ? computeShortfallMw(event, regions) : 0,
+                regions.stream().mapToLong(RegionEventStatus::assignedCount).sum(),
+                regions.stream().mapToLong(RegionEventStatus::confirmedCount).sum(),
+                List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), EventTable::isUndelivered)
+                        .keySet())),
+                unreachableRegions,
+                regions);
+    }
+
+    /**
+     * A region without a measurement counts with its share. A region that cancelled locally counts with nothing, and
+     * the others do not take over its share.
+     */
+    private static double computeShortfallMw(EventRecord event, List<RegionEventStatus> regions) {
+        Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(regions, RegionEventStatus::region);
+        double openShareWatts = 0;
+        double capacityWatts = 0;
+        for (Map.Entry<String, Share> entry : event.getSharesMap().entrySet()) {
+            RegionEventStatus status = statuses.get(entry.getKey());
+            Share share = entry.getValue();
+            if (!EventTable.isClosed(share) && (status == null || !status.isCancelledLocally())) {
+                Double capacityMw = status == null ? null : status.capacityMw();
+                openShareWatts += share.getWatts();
+                capacityWatts += capacityMw == null ? share.getWatts() : RegionViews.toWatts(capacityMw);
+            }
+        }
+        return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
+    }
+
+    private static EventState getState(EventRecord event, long nowMillis) {
+        long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
+        boolean isCancelled = (event.getIsCancelled() && event.getCancelMillis() < hardEndMillis)
+                || event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+        return isCancelled
+                ? EventState.CANCELLED
+                : EventState.at(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
+    }
+
+    private static double addMegawatts(double first, double second) {
+        return RegionViews.toMegawatts(RegionViews.toWatts(first + second));
+    }
+}

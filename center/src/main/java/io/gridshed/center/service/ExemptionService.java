@@ -1,0 +1,58 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.region.proto.Restriction;
+
+/** Adds, lists and removes exemptions and operator opt-outs. */
+public final class ExemptionService {
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RequestRunner runner;
+
+    ExemptionService(CenterSettings settings, CenterReplica replica) {
+        this.settings = settings;
+        this.replica = replica;
+        runner = new RequestRunner(replica);
+    }
+
+    public OperationResponse addExemption(Caller caller, ExemptionRequest request) {
+        Restriction restriction = RegionViews.createRestriction(ClusterConfig.CENTER, caller.requestId(), request);
+        Decision decision = runner.commitRequest(
+                caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction));
+        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+    }
+
+    public OperationResponse removeExemption(Caller caller, String exemptionId) {
+        Checks.checkName("exemption_id", exemptionId);
+        Decision decision = runner.commitRequest(
+                caller, "remove_exemption", exemptionId, operation -> operation.setRemoveRestrictionId(exemptionId));
+        return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
+    /** Lists the exemptions that are neither removed nor past their end, oldest first. */
+    public Page<Exemption> listExemptions(PageRequest page) {
+        long afterNumber = page.getNumericCursor(0);
+        return Page.collect(
+                replica.readCurrent(state -> state.getRestrictions().listRestrictions()).stream()
+                        .filter(record -> record.getRestrictionNumber() > afterNumber && isInForce(record)),
+                page.limit(),
+                record -> Long.toString(record.getRestrictionNumber()),
+                record -> RegionViews.describeRestriction(record.getRestriction(), record));
+    }
+
+    private boolean isInForce(RestrictionRecord record) {
+        long endMillis = record.getRestriction().getEndMillis();
+        return !record.getIsRemoved() && (endMillis == 0 || replica.getEpochMillis() < endMillis);
+    }
+}

@@ -1,0 +1,70 @@
+package io.gridshed.center.service;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.ProgramDefinition;
+import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.proto.Program;
+
+/** Defines and lists programs. */
+public final class ProgramService {
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RequestRunner runner;
+
+    ProgramService(CenterSettings settings, CenterReplica replica) {
+        this.settings = settings;
+        this.replica = replica;
+        runner = new RequestRunner(replica);
+    }
+
+    /** Creates the program, or replaces all of its limits. */
+    public OperationResponse putProgram(Caller caller, String name, ProgramLimits limits) {
+        Checks.checkInput(
+                DeviceIdTable.isValidId(name),
+                "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
+        Program program = Program.newBuilder()
+                .setName(name)
+                .setMaxEventsPerSeason(requireNonNullElse(limits.maxEventsPerSeason(), 0))
+                .setMaxEventDurationMillis(requireNonNullElse(limits.maxEventDurationS(), 0L) * 1000)
+                .setMinRestMillis(requireNonNullElse(limits.minRestS(), 0L) * 1000)
+                .setSeasonStartMillis(RegionViews.toEpochMillis(limits.seasonStart()))
+                .build();
+        Decision decision = runner.commitRequest(
+                caller,
+                "put_program",
+                new ProgramDefinition(name, limits),
+                operation -> operation.setPutProgram(program));
+        return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
+    /** Lists the programs by name. */
+    public Page<ProgramDefinition> listPrograms(PageRequest page) {
+        return Page.collect(
+                replica.readCurrent(state -> state.getPolicies().listPrograms()).stream()
+                        .filter(program -> program.getName().compareTo(Strings.nullToEmpty(page.cursor())) > 0),
+                page.limit(),
+                Program::getName,
+                ProgramService::describeProgram);
+    }
+
+    private static ProgramDefinition describeProgram(Program program) {
+        return new ProgramDefinition(
+                program.getName(),
+                new ProgramLimits(
+                        program.getMaxEventsPerSeason() == 0 ? null : program.getMaxEventsPerSeason(),
+                        program.getMaxEventDurationMillis() == 0 ? null : program.getMaxEventDurationMillis() / 1000,
+                        program.getMinRestMillis() == 0 ? null : program.getMinRestMillis() / 1000,
+                        RegionViews.toInstant(program.getSeasonStartMillis())));
+    }
+}

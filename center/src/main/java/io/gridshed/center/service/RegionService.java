@@ -1,0 +1,117 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.ClusterHealth.RegionState;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLink;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.Refusal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the health of the regions, and rebuilds a region's cell. */
+public final class RegionService {
+    private final NodeContext context;
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final RegionLinks links;
+    private final RequestRunner runner;
+
+    RegionService(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.context = context;
+        this.settings = settings;
+        this.replica = replica;
+        this.links = links;
+        runner = new RequestRunner(replica);
+    }
+
+    /** Answers from this node's own state, so that it works without a quorum and never waits for a region. */
+    public ClusterHealth getHealth() {
+        return new ClusterHealth(
+                context.node().id(),
+                replica.getLogStatus().leaderId(),
+                context.config().getRegionNames().stream()
+                        .map(this::getRegionHealth)
+                        .toList());
+    }
+
+    public ClusterHealth.Region getRegionHealth(String region) {
+        RegionLink link = links.getLink(region);
+        Optional<RegionLink.Contact> contact = link.getLastContact();
+        Optional<RegionStatus> status = contact.map(RegionLink.Contact::status);
+        return replica.read(state -> {
+            RegionState regionState = status.filter(_ -> !link.isCutOff())
+                    .map(present -> classifyCell(present, state.getCells().getCell(region)))
+                    .orElse(RegionState.UNREACHABLE);
+            return new ClusterHealth.Region(
+                    region,
+                    context.config().getRegion(region).timeZone(),
+                    regionState,
+                    explainState(regionState),
+                    contact.map(present -> Instant.ofEpochMilli(present.timeMillis()))
+                            .orElse(null),
+                    status.map(RegionStatus::getEpoch).orElse(null),
+                    status.map(RegionStatus::getDeviceCount).orElse(null),
+                    status.map(RegionStatus::getOnlineCount).orElse(null),
+                    status.map(RegionStatus::getExemptCount).orElse(null),
+                    status.map(RegionStatus::getOptedOutCount).orElse(null),
+                    state.getOutbox().countItems(List.of(region), Long.MAX_VALUE),
+                    state.getEvents().listDeliveries().stream()
+                            .filter(delivery -> delivery.region().equals(region))
+                            .map(delivery -> delivery.spec().getEventId())
+                            .toList());
+        });
+    }
+
+    /**
+     * Gives the region's new, empty cell a new epoch and the center's copy of its registry. The caller asserts that every
+     * node of the previous cell is retired.
+     */
+    public OperationResponse rebuildCell(Caller caller, String region) {
+        RegionLink link = links.getLink(region);
+        Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
+            RegionStatus status = link.fetchStatus();
+            if (status.getEpoch() == 0) {
+                operation.getRebuildCellBuilder().setRegion(region).setCellId(status.getCellId());
+            } else {
+                operation.setRefusal(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFLICT,
+                        "Only an empty cell can be rebuilt, but the cell of region=%s has epoch=%d"
+                                .formatted(region, status.getEpoch())));
+            }
+        });
+        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+    }
+
+    private static RegionState classifyCell(RegionStatus status, CellRecord cell) {
+        boolean isFirstCell = cell.getCellId().isEmpty() && status.getEpoch() == 0;
+        if (!isFirstCell && !status.getCellId().equals(cell.getCellId())) {
+            return RegionState.NEEDS_REBUILD;
+        }
+        if (status.getEpoch() == 0) {
+            return RegionState.STARTING;
+        }
+        return status.getIsRebuilding() ? RegionState.REBUILDING : RegionState.READY;
+    }
+
+    private static @Nullable String explainState(RegionState state) {
+        return switch (state) {
+            case READY -> null;
+            case UNREACHABLE ->
+                "The region is cut off or has no quorum. New events leave it out, and changes stay pending.";
+            case STARTING -> "The cell is waiting for its epoch.";
+            case NEEDS_REBUILD ->
+                "The cell is not the registered one. Retire every old node, then run 'gridshed region rebuild'.";
+            case REBUILDING ->
+                "The cell is receiving its devices and exemptions, and dispatches nothing until it has all.";
+        };
+    }
+}

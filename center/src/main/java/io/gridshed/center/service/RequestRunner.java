@@ -1,0 +1,134 @@
+package io.gridshed.center.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.DeliveryProgress;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Commits operator requests under their idempotency keys, and waits for their delivery. */
+final class RequestRunner {
+    private static final int MAX_DETAIL_LENGTH = 2000;
+
+    private final CenterReplica replica;
+
+    RequestRunner(CenterReplica replica) {
+        this.replica = replica;
+    }
+
+    /**
+     * Returns the decision on the caller's request, which is that of the first entry with its key.
+     *
+     * @param arguments everything that identifies the request besides {@code action}, as a JSON-serializable value
+     * @param setOperation adds the operation; it is not called if this node already knows the decision
+     * @throws ProblemException if the request was refused, its key belongs to another request or its outcome is unknown
+     */
+    Decision commitRequest(
+            Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
+        String detail = Mappers.JSON.valueToTree(arguments).toString();
+        ByteString fingerprint = ByteString.copyFrom(
+                Hashing.sha256().hashString(action + " " + detail, UTF_8).asBytes());
+        Decision decision = replica.read(state -> state.findDecision(caller.requestId()))
+                .orElseGet(() -> {
+                    OperatorRequest.Builder request = OperatorRequest.newBuilder()
+                            .setRequestId(caller.requestId())
+                            .setFingerprint(fingerprint)
+                            .setPrincipal(caller.principal())
+                            .setAction(action)
+                            .setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
+                    return appendRequest(request, setOperation);
+                });
+        if (!decision.getFingerprint().equals(fingerprint)) {
+            throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
+                    "The idempotency key '%s' was used for a different request".formatted(caller.requestId()));
+        }
+        if (decision.hasRefusal()) {
+            throw createRefusal(decision, decision.getRefusal(), decision.getRefusedRegionsList());
+        }
+        return decision;
+    }
+
+    /** Records an action that changes no state in the audit log, under a key of its own. */
+    String recordAction(String principal, String action, Object arguments) {
+        return commitRequest(new Caller(principal, UUID.randomUUID().toString()), action, arguments, _ -> {})
+                .getRequestId();
+    }
+
+    /** Waits until {@code decision} is in effect in every region that it concerns, or for {@code timeout}. */
+    OperationResponse awaitDelivery(Decision decision, Duration timeout) {
+        replica.awaitCondition(
+                timeout,
+                state -> DeliveryProgress.of(decision, state).pendingRegions().isEmpty());
+        DeliveryProgress progress = replica.read(state -> DeliveryProgress.of(decision, state));
+        List<String> pendingRegions = progress.pendingRegions();
+        if (pendingRegions.isEmpty()
+                && progress.effectiveRegions().isEmpty()
+                && !progress.refusedRegions().isEmpty()) {
+            Refusal refusal = Refusal.newBuilder()
+                    .setDetail("The event had already ended or been cancelled in regions=" + progress.refusedRegions())
+                    .build();
+            throw createRefusal(decision, refusal, progress.refusedRegions());
+        }
+        return new OperationResponse(
+                pendingRegions.isEmpty() ? Outcome.ACKNOWLEDGED : Outcome.PENDING,
+                decision.getRequestId(),
+                pendingRegions.isEmpty()
+                        ? null
+                        : "Not yet in effect in regions=" + pendingRegions
+                                + ". Delivery continues; repeat the request to check.",
+                decision.getEventsCount() == 1
+                        ? EventViews.summarizeEvent(decision.getEvents(0), replica.getEpochMillis())
+                        : null,
+                Strings.emptyToNull(decision.getRestrictionId()),
+                progress.effectiveRegions(),
+                pendingRegions,
+                progress.refusedRegions());
+    }
+
+    static Refusal createRefusal(Refusal.Reason reason, String detail) {
+        return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
+    }
+
+    private Decision appendRequest(OperatorRequest.Builder request, Consumer<OperatorRequest.Builder> setOperation) {
+        try {
+            setOperation.accept(request);
+            return CenterReplica.parseDecision(
+                    replica.append(CenterEntry.newBuilder().setRequest(request)));
+        } catch (LogUnavailableException | OutcomeUnknownException e) {
+            // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.
+            throw new ProblemException(ProblemType.OUTCOME_UNKNOWN
+                    .createProblem(
+                            "The center could not confirm a commit (%s). Repeat the request with the idempotency key '%s'."
+                                    .formatted(e.getMessage(), request.getRequestId()))
+                    .withOutcome("unknown", request.getRequestId(), null));
+        }
+    }
+
+    private static ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedRegions) {
+        ProblemType type = switch (refusal.getReason()) {
+            case REASON_NOT_FOUND -> ProblemType.NOT_FOUND;
+            case REASON_CONFIRMATION_REQUIRED -> ProblemType.CONFIRMATION_REQUIRED;
+            case REASON_CONFLICT, UNRECOGNIZED -> ProblemType.REFUSED;
+        };
+        return new ProblemException(type.createProblem(refusal.getDetail())
+                .withOutcome("refused", decision.getRequestId(), refusedRegions.isEmpty() ? null : refusedRegions));
+    }
+}

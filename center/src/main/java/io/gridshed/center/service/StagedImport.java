@@ -1,0 +1,107 @@
+package io.gridshed.center.service;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.region.proto.DeviceRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
+final class StagedImport implements Closeable {
+    private static final int MAX_BATCH_DEVICE_COUNT = 10_000;
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final long MAX_ROW_COUNT = 25_000_000;
+
+    private final SeekableByteChannel file;
+    private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
+    private final Map<String, Long> rowCountByRegion = new TreeMap<>();
+    private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
+
+    private static final class PartialBatch {
+        final DeviceBatch.Builder batch = DeviceBatch.newBuilder();
+        int byteCount;
+    }
+
+    StagedImport(Path directory) throws IOException {
+        file = Files.newByteChannel(
+                Files.createDirectories(directory).resolve("import-" + UUID.randomUUID()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
+    void stageRows(CsvReader reader, List<String> regions, DeviceDirectory directory) throws IOException {
+        var parser = new DeviceFileParser(reader, regions, directory);
+        while (reader.nextRow()) {
+            if (getRowCount() == MAX_ROW_COUNT) {
+                throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
+            }
+            DeviceFileParser.Row row = parser.parseRow();
+            rowCountByRegion.merge(row.region(), 1L, Long::sum);
+            rowCountByChange[row.change().ordinal()]++;
+            if (row.change() != DeviceFileParser.Change.UNCHANGED) {
+                addDevice(row.region(), row.device());
+            }
+        }
+        if (getRowCount() == 0) {
+            throw reader.createError("no device follows the header");
+        }
+        for (String region : List.copyOf(partialBatches.keySet())) {
+            writeBatch(region);
+        }
+        file.position(0);
+    }
+
+    Optional<DeviceBatch> readNextBatch() throws IOException {
+        return Optional.ofNullable(DeviceBatch.parseDelimitedFrom(Channels.newInputStream(file)));
+    }
+
+    long getRowCount() {
+        return rowCountByChange[0] + rowCountByChange[1] + rowCountByChange[2];
+    }
+
+    long getRowCount(DeviceFileParser.Change change) {
+        return rowCountByChange[change.ordinal()];
+    }
+
+    Map<String, Long> getRowCountByRegion() {
+        return rowCountByRegion;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private void addDevice(String region, DeviceRecord device) throws IOException {
+        PartialBatch partial = partialBatches.computeIfAbsent(region, _ -> new PartialBatch());
+        partial.batch.addDevices(device);
+        partial.byteCount += device.getSerializedSize();
+        if (partial.batch.getDevicesCount() == MAX_BATCH_DEVICE_COUNT || partial.byteCount >= MAX_BATCH_BYTES) {
+            writeBatch(region);
+        }
+    }
+
+    private void writeBatch(String region) throws IOException {
+        requireNonNull(partialBatches.remove(region))
+                .batch
+                .setRegion(region)
+                .build()
+                .writeDelimitedTo(Channels.newOutputStream(file));
+    }
+}

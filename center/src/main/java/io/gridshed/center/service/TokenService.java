@@ -1,0 +1,123 @@
+package io.gridshed.center.service;
+
+import com.google.common.base.Strings;
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.operator.TokenDetails;
+import io.gridshed.api.operator.TokenRequest;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.TokenRecord;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Issues, lists and revokes bearer tokens. */
+public final class TokenService {
+    private final CenterSettings settings;
+    private final CenterReplica replica;
+    private final TokenAuthority authority;
+    private final RequestRunner runner;
+
+    TokenService(CenterSettings settings, CenterReplica replica, TokenAuthority authority) {
+        this.settings = settings;
+        this.replica = replica;
+        this.authority = authority;
+        runner = new RequestRunner(replica);
+    }
+
+    /** Tests against this node's state, without a read barrier. */
+    public boolean isTokenRevoked(String tokenId) {
+        return replica.read(state -> state.getPolicies().findToken(tokenId))
+                .filter(TokenRecord::getIsRevoked)
+                .isPresent();
+    }
+
+    /** The token is valid at every node at once, since a node needs only the cluster's secret to verify it. */
+    public TokenDetails issueToken(Caller caller, TokenRequest request) {
+        var claims = new Principal(
+                RegionViews.deriveId("t-", caller.requestId()),
+                request.principal(),
+                request.role(),
+                request.expiresAt());
+        TokenRecord record = toRecord(claims);
+        runner.commitRequest(caller, "issue_token", claims, operation -> {
+            if (request.expiresAt() != null && record.getExpiresAtMillis() <= replica.getEpochMillis()) {
+                operation.setRefusal(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFLICT, "expires_at=" + request.expiresAt() + " is in the past"));
+            } else {
+                operation.setIssueToken(record);
+            }
+        });
+        return describeToken(record, isTokenRevoked(claims.tokenId()), authority.issueToken(claims));
+    }
+
+    /** @param callerTokenId the token that authenticated the request, which it may not revoke */
+    public OperationResponse revokeToken(Caller caller, String callerTokenId, String tokenId) {
+        Checks.checkName("token_id", tokenId);
+        Decision decision = runner.commitRequest(caller, "revoke_token", tokenId, operation -> {
+            if (!readTokens().containsKey(tokenId)) {
+                operation.setRefusal(
+                        RequestRunner.createRefusal(Refusal.Reason.REASON_NOT_FOUND, "Unknown token_id: " + tokenId));
+            } else if (tokenId.equals(callerTokenId)) {
+                operation.setRefusal(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFLICT,
+                        "A token cannot revoke itself; use another administrator's token"));
+            } else {
+                operation.setRevokeTokenId(tokenId);
+            }
+        });
+        return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
+    /** Lists the tokens by identifier. */
+    public Page<TokenDetails> listTokens(PageRequest page) {
+        return Page.collect(
+                readTokens().tailMap(Strings.nullToEmpty(page.cursor()), false).values().stream(),
+                page.limit(),
+                TokenRecord::getTokenId,
+                record -> describeToken(record, record.getIsRevoked(), null));
+    }
+
+    private NavigableMap<String, TokenRecord> readTokens() {
+        NavigableMap<String, TokenRecord> tokens = new TreeMap<>();
+        TokenRecord initial = toRecord(TokenAuthority.INITIAL_ADMINISTRATOR);
+        tokens.put(initial.getTokenId(), initial);
+        for (TokenRecord record :
+                replica.readCurrent(state -> state.getPolicies().listTokens())) {
+            tokens.merge(
+                    record.getTokenId(),
+                    record,
+                    (claims, revocation) ->
+                            claims.toBuilder().mergeFrom(revocation).build());
+        }
+        return tokens;
+    }
+
+    private static TokenRecord toRecord(Principal claims) {
+        return TokenRecord.newBuilder()
+                .setTokenId(claims.tokenId())
+                .setPrincipal(claims.name())
+                .setRole(claims.role().name())
+                .setExpiresAtMillis(RegionViews.toEpochMillis(claims.expiresAt()))
+                .build();
+    }
+
+    private static TokenDetails describeToken(TokenRecord record, boolean isRevoked, @Nullable String token) {
+        return new TokenDetails(
+                record.getTokenId(),
+                record.getPrincipal(),
+                Role.valueOf(record.getRole()),
+                RegionViews.toInstant(record.getExpiresAtMillis()),
+                isRevoked,
+                token);
+    }
+}

@@ -1,0 +1,5 @@
+/** The center's operations, independent of HTTP. */
+@NullMarked
+package io.gridshed.center.service;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,72 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.SetEpoch;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The cell that serves each region, and the one counter from which all epochs are drawn. */
+public final class CellTable {
+    private final Map<String, CellRecord> cells = new TreeMap<>();
+    private long lastEpoch;
+
+    CellTable() {}
+
+    /** Returns the region's cell. Its {@code cell_id} is empty until it has been registered. */
+    public CellRecord getCell(String region) {
+        return cells.getOrDefault(region, CellRecord.getDefaultInstance());
+    }
+
+    /** Returns the change that gives {@code cell} its epoch. */
+    public static RegistryChange createEpochChange(CellRecord cell) {
+        return RegistryChange.newBuilder()
+                .setCenterSequence(Outbox.SET_EPOCH_SEQUENCE)
+                .setSetEpoch(SetEpoch.newBuilder()
+                        .setCellId(cell.getCellId())
+                        .setEpoch(cell.getInitialEpoch())
+                        .setIsRebuild(cell.getIsRebuild()))
+                .build();
+    }
+
+    Set<String> getRegions() {
+        return cells.keySet();
+    }
+
+    boolean isCurrentCell(String region, String cellId) {
+        return getCell(region).getCellId().equals(cellId);
+    }
+
+    /** Makes {@code cell} the one that serves its region, under a new epoch. */
+    void assignCell(CellIdentity cell, boolean isRebuild) {
+        putCell(CellRecord.newBuilder()
+                .setRegion(cell.getRegion())
+                .setCellId(cell.getCellId())
+                .setInitialEpoch(drawEpoch())
+                .setIsRebuild(isRebuild)
+                .build());
+    }
+
+    long drawEpoch() {
+        return ++lastEpoch;
+    }
+
+    long getLastEpoch() {
+        return lastEpoch;
+    }
+
+    void restoreLastEpoch(long epoch) {
+        lastEpoch = epoch;
+    }
+
+    void putCell(CellRecord cell) {
+        cells.put(cell.getRegion(), cell);
+    }
+
+    List<CellRecord> listCells() {
+        return List.copyOf(cells.values());
+    }
+}

@@ -1,0 +1,330 @@
+package io.gridshed.core.center;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DirectoryEntry;
+import io.gridshed.core.center.proto.EventDelivered;
+import io.gridshed.core.center.proto.MergeLocalAction;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.OutboxItemDelivered;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.center.proto.SnapshotHeader;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The center's state, as a deterministic function of its log. Not thread-safe, except for reads of the
+ * {@link DeviceDirectory}.
+ */
+public final class CenterState {
+    public static final int FORMAT_VERSION = 1;
+    public static final String CENTER_SITE = "center";
+
+    private static final byte[] NO_RESULT = {};
+
+    private final CenterExtension extension;
+    private final Map<String, Decision> decisions = new LinkedHashMap<>();
+    private final AuditLog auditLog = new AuditLog();
+    private final EventTable events = new EventTable();
+    private final CellTable cells = new CellTable();
+    private final Outbox outbox = new Outbox();
+    private final DeviceDirectory directory = new DeviceDirectory();
+    private final PolicyTable policies = new PolicyTable(cells, outbox);
+    private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox);
+    private final Enrollment enrollment = new Enrollment(directory, cells, outbox, restrictions);
+
+    public CenterState(CenterExtension extension) {
+        this.extension = extension;
+    }
+
+    public EventTable getEvents() {
+        return events;
+    }
+
+    public CellTable getCells() {
+        return cells;
+    }
+
+    public Outbox getOutbox() {
+        return outbox;
+    }
+
+    public DeviceDirectory getDirectory() {
+        return directory;
+    }
+
+    public PolicyTable getPolicies() {
+        return policies;
+    }
+
+    public RestrictionTable getRestrictions() {
+        return restrictions;
+    }
+
+    public AuditLog getAuditLog() {
+        return auditLog;
+    }
+
+    public Optional<Decision> findDecision(String requestId) {
+        return Optional.ofNullable(decisions.get(requestId));
+    }
+
+    /** Builds the message that delivers {@code item} to its region. */
+    public RegistryChange createChange(OutboxItem item) {
+        return enrollment.createChange(item);
+    }
+
+    /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
+    public byte[] applyEntry(CenterEntry entry) {
+        checkFormatVersion(entry.getFormatVersion());
+        entry.getRegionsList().forEach(this::addRegion);
+        long nowMillis = entry.getTimeMillis();
+        switch (entry.getContentCase()) {
+            case REQUEST -> {
+                return decideOnce(entry.getRequest(), nowMillis).toByteArray();
+            }
+            case IMPORT_DEVICES -> {
+                return enrollment.importDevices(entry.getImportDevices()).toByteArray();
+            }
+            case EXTENSION -> {
+                return extension.applyEntry(entry.getExtension().toByteArray());
+            }
+            case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered());
+            case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
+            case REGISTER_CELL -> registerCell(entry.getRegisterCell());
+            case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
+            case MERGE_LOCAL_ACTION -> mergeLocalAction(entry.getMergeLocalAction());
+            case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
+        }
+        return NO_RESULT;
+    }
+
+    /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
+    public Stream<SnapshotRecord> captureSnapshot() {
+        DeviceDirectory devices = directory.createSnapshot();
+        SnapshotHeader header = SnapshotHeader.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setLastEpoch(cells.getLastEpoch())
+                .setLastOutboxSequence(outbox.getLastSequence())
+                .build();
+        return Streams.concat(
+                wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
+                IntStream.range(0, devices.getDeviceCount())
+                        .mapToObj(index -> SnapshotRecord.newBuilder()
+                                .setDevice(devices.getEntry(index))
+                                .build()),
+                wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
+                wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
+                wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
+                wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
+                wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
+                wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
+                wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
+                wrapAll(List.copyOf(decisions.values()), SnapshotRecord.Builder::setDecision),
+                wrapAll(auditLog.listRecords(0, Integer.MAX_VALUE), SnapshotRecord.Builder::setAuditRecord),
+                wrapAll(
+                        List.of(ByteString.copyFrom(extension.captureSnapshot())),
+                        SnapshotRecord.Builder::setExtension));
+    }
+
+    /** Restores the next record of a snapshot, into a state that has applied no entry. */
+    public void restoreRecord(SnapshotRecord record) {
+        switch (record.getContentCase()) {
+            case HEADER -> {
+                checkFormatVersion(record.getHeader().getFormatVersion());
+                cells.restoreLastEpoch(record.getHeader().getLastEpoch());
+                outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
+            }
+            case DEVICE -> {
+                DirectoryEntry entry = record.getDevice();
+                int index = directory.addDevice(entry.getDevice(), entry.getRegion());
+                directory.setOwnership(index, entry.getOwnership(), entry.getDestinationRegion());
+            }
+            case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
+            case CELL -> cells.putCell(record.getCell());
+            case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
+            case RESTRICTION -> restrictions.putRestriction(record.getRestriction());
+            case PROGRAM -> policies.putProgram(record.getProgram());
+            case TOKEN -> policies.putToken(record.getToken());
+            case EVENT -> events.putEvent(record.getEvent());
+            case DECISION -> decisions.put(record.getDecision().getRequestId(), record.getDecision());
+            case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
+            case EXTENSION -> extension.restoreSnapshot(record.getExtension().toByteArray());
+            case CONTENT_NOT_SET -> throw new IllegalStateException("The snapshot record has no known content");
+        }
+    }
+
+    private Decision decideOnce(OperatorRequest request, long nowMillis) {
+        Decision earlier = decisions.get(request.getRequestId());
+        if (earlier != null) {
+            return earlier;
+        }
+        Decision decision = applyOperation(request, nowMillis).toBuilder()
+                .setRequestId(request.getRequestId())
+                .setFingerprint(request.getFingerprint())
+                .build();
+        decisions.put(request.getRequestId(), decision);
+        auditLog.appendRecord(AuditRecord.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setSite(CENTER_SITE)
+                .setPrincipal(request.getPrincipal())
+                .setAction(request.getAction())
+                .setRequestId(request.getRequestId())
+                .setRefusal(decision.getRefusal().getDetail())
+                .setDetail(request.getDetail()));
+        return decision;
+    }
+
+    private Decision applyOperation(OperatorRequest request, long nowMillis) {
+        String requestId = request.getRequestId();
+        return switch (request.getOperationCase()) {
+            case REFUSAL ->
+                Decision.newBuilder().setRefusal(request.getRefusal()).build();
+            case CREATE_EVENT -> events.createEvent(request.getCreateEvent(), nowMillis);
+            case AMEND_EVENT -> events.amendEvent(request.getAmendEvent(), nowMillis);
+            case CANCEL_EVENTS -> events.cancelEvents(request.getCancelEvents(), nowMillis);
+            case ADD_RESTRICTION ->
+                restrictions.addRestriction(
+                        requestId,
+                        createRestrictionRecord(
+                                request.getAddRestriction(), request.getPrincipal(), CENTER_SITE, nowMillis));
+            case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
+            case RELEASE_DEVICES -> enrollment.releaseDevices(requestId, request.getReleaseDevices());
+            case ROTATE_KEYS ->
+                enrollment.rotateKeys(requestId, request.getRotateKeys().getDeviceIdsList());
+            case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
+            case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
+            case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());
+            case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);
+            case OPERATION_NOT_SET -> Decision.getDefaultInstance();
+        };
+    }
+
+    private void addRegion(String region) {
+        if (!cells.getRegions().contains(region)) {
+            cells.putCell(CellRecord.newBuilder().setRegion(region).build());
+            policies.sendAllPolicies(region);
+            restrictions.sendAllRestrictions(region);
+        }
+    }
+
+    /** Only a region's first cell is registered without an operator: a later one may have a predecessor still running. */
+    private void registerCell(CellIdentity cell) {
+        if (cells.getCell(cell.getRegion()).getCellId().isEmpty()) {
+            cells.assignCell(cell, /* isRebuild= */ false);
+        }
+    }
+
+    /** Undelivered items stay in the outbox, ahead of the copy of the registry. The cell dispatches after the last. */
+    private Decision rebuildCell(String requestId, CellIdentity cell, long nowMillis) {
+        String region = cell.getRegion();
+        if (cells.isCurrentCell(region, cell.getCellId())) {
+            return Decisions.refuseAsConflict(
+                    "cell_id=%s already serves region=%s".formatted(cell.getCellId(), region));
+        }
+        cells.assignCell(cell, /* isRebuild= */ true);
+        outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
+        policies.sendAllPolicies(region);
+        enrollment.sendAllDevices(region);
+        restrictions.sendAllRestrictions(region);
+        outbox.addChange(
+                region, requestId, RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
+        events.resetDeliveries(region, nowMillis);
+        return Decisions.acceptForRegions(List.of(region));
+    }
+
+    private void recordEventDelivery(EventDelivered delivery) {
+        if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
+            events.recordDelivery(delivery);
+        }
+    }
+
+    private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
+        if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
+            outbox.removeFirstItem(delivery.getRegion(), delivery.getSequence())
+                    .filter(item -> item.getChange().hasReleaseDevices())
+                    .ifPresent(item -> enrollment.completeRelease(item, delivery.getTransferRecordsList(), nowMillis));
+        }
+    }
+
+    private void mergeLocalAction(MergeLocalAction merge) {
+        String region = merge.getCell().getRegion();
+        CellRecord cell = cells.getCell(region);
+        LocalAuditRecord record = merge.getRecord();
+        if (!cells.isCurrentCell(region, merge.getCell().getCellId())
+                || record.getSequence() != cell.getLocalActionSequence() + 1) {
+            return;
+        }
+        cells.putCell(
+                cell.toBuilder().setLocalActionSequence(record.getSequence()).build());
+        LocalAction action = record.getAction();
+        AuditRecord.Builder audit = AuditRecord.newBuilder()
+                .setTimeMillis(record.getTimeMillis())
+                .setSite(region)
+                .setPrincipal(action.getPrincipal())
+                .setRequestId(action.getRequestId());
+        switch (action.getActionCase()) {
+            case CANCEL -> {
+                action.getCancel().getEventIdsList().forEach(eventId -> events.recordLocalCancel(eventId, region));
+                audit.setAction("cancel_event")
+                        .setDetail(String.join(" ", action.getCancel().getEventIdsList()));
+            }
+            case ADD_RESTRICTION -> {
+                Restriction restriction = action.getAddRestriction();
+                restrictions.mergeRestriction(
+                        createRestrictionRecord(restriction, action.getPrincipal(), region, record.getTimeMillis()));
+                audit.setAction("add_exemption").setDetail(restriction.getRestrictionId());
+            }
+            case REMOVE_RESTRICTIONS -> {
+                List<String> restrictionIds = action.getRemoveRestrictions().getRestrictionIdsList();
+                restrictionIds.forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
+                audit.setAction("remove_exemption").setDetail(String.join(" ", restrictionIds));
+            }
+            case ACTION_NOT_SET -> audit.setAction("unknown");
+        }
+        auditLog.appendRecord(audit);
+    }
+
+    private static RestrictionRecord.Builder createRestrictionRecord(
+            Restriction restriction, String principal, String site, long createdMillis) {
+        return RestrictionRecord.newBuilder()
+                .setRestriction(restriction)
+                .setPrincipal(principal)
+                .setSite(site)
+                .setCreatedMillis(createdMillis);
+    }
+
+    private static <T> Stream<SnapshotRecord> wrapAll(
+            List<T> values, BiFunction<SnapshotRecord.Builder, T, SnapshotRecord.Builder> setContent) {
+        return values.stream()
+                .map(value ->
+                        setContent.apply(SnapshotRecord.newBuilder(), value).build());
+    }
+
+    private static void checkFormatVersion(int formatVersion) {
+        checkState(
+                formatVersion == FORMAT_VERSION,
+                "format_version=%s is not supported; expected %s",
+                formatVersion,
+                FORMAT_VERSION);
+    }
+}

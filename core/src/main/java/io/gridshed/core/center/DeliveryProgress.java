@@ -1,0 +1,40 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * How far an accepted request has come in each region that it concerns. Each region is in one list.
+ *
+ * @param refusedRegions regions that were cut off at an event's creation, or in which an amended event was already over
+ */
+public record DeliveryProgress(
+        List<String> effectiveRegions, List<String> pendingRegions, List<String> refusedRegions) {
+    public static DeliveryProgress of(Decision decision, CenterState state) {
+        Set<String> effective = new TreeSet<>(decision.getRegistryRegionsList());
+        Set<String> pending =
+                effective.isEmpty() ? new TreeSet<>() : state.getOutbox().findPendingRegions(decision.getRequestId());
+        Set<String> refused = new TreeSet<>(decision.getRefusedRegionsList());
+        for (EventRecord decided : decision.getEventsList()) {
+            EventRecord current =
+                    state.getEvents().findEvent(decided.getEventId()).orElseThrow();
+            int revision = decided.getRevision();
+            current.getSharesMap().forEach((region, share) -> {
+                if (decided.getSharesOrThrow(region).getRevision() < revision) {
+                    refused.add(region);
+                } else if (share.getDeliveredRevision() < revision) {
+                    pending.add(region);
+                } else if (share.getAppliedRevision() >= revision || decided.getIsCancelled()) {
+                    effective.add(region);
+                } else {
+                    refused.add(region);
+                }
+            });
+        }
+        effective.removeAll(pending);
+        return new DeliveryProgress(List.copyOf(effective), List.copyOf(pending), List.copyOf(refused));
+    }
+}

@@ -1,0 +1,255 @@
+package io.gridshed.core.center;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.DeviceOwnership;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Enrolls, updates, moves and removes devices, so that at most one region owns a device at a time.
+ *
+ * <p>A move has two steps. The source gets a release; when its answer is committed here, an epoch is drawn and the
+ * destination gets an adoption. A removal stops after the first step and keeps the transfer record for a later
+ * enrollment.
+ */
+final class Enrollment {
+    /** Bounds one outbox item, so that the transfer records of a release fit in one log entry. */
+    private static final int MAX_ITEM_DEVICE_COUNT = 10_000;
+
+    private final DeviceDirectory directory;
+    private final CellTable cells;
+    private final Outbox outbox;
+    private final RestrictionTable restrictions;
+    private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
+
+    Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionTable restrictions) {
+        this.directory = directory;
+        this.cells = cells;
+        this.outbox = outbox;
+        this.restrictions = restrictions;
+    }
+
+    /** Skips devices that belong to another region, and then returns a refusal that names them. */
+    Decision importDevices(DeviceBatch batch) {
+        String region = batch.getRegion();
+        var enrolled = new RoaringBitmap();
+        List<TransferRecord> returning = new ArrayList<>();
+        List<String> skippedIds = new ArrayList<>();
+        for (DeviceRecord device : batch.getDevicesList()) {
+            int index = directory.findDeviceIndex(device.getDeviceId());
+            if (index == DeviceIdTable.NOT_FOUND) {
+                enrolled.add(directory.addDevice(device, region));
+                continue;
+            }
+            String finalRegion = directory.getFinalRegion(index);
+            if (!finalRegion.isEmpty() && !finalRegion.equals(region)) {
+                skippedIds.add(device.getDeviceId());
+                continue;
+            }
+            directory.updateAttributes(index, device);
+            switch (directory.getOwnership(index)) {
+                case DEVICE_OWNERSHIP_RELEASING ->
+                    directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);
+                case DEVICE_OWNERSHIP_REMOVED ->
+                    returning.add(requireNonNull(removedDevices.remove(device.getDeviceId())));
+                default -> enrolled.add(index);
+            }
+        }
+        sendEnrollment(region, batch.getRequestId(), enrolled);
+        sendAdoption(region, batch.getRequestId(), returning);
+        return skippedIds.isEmpty()
+                ? Decision.getDefaultInstance()
+                : Decisions.refuseAsConflict(
+                        "Another request assigned these devices to another region during the import: "
+                                + Decisions.listIds(skippedIds));
+    }
+
+    /** Starts a move or, if the destination is empty, a removal. */
+    Decision releaseDevices(String requestId, ReleaseDevices request) {
+        List<String> deviceIds = request.getDeviceIdsList();
+        Optional<Decision> refusal = checkOwned(deviceIds);
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
+        String destination = request.getDestinationRegion();
+        Set<String> regions = new TreeSet<>();
+        groupByRegion(deviceIds).forEach((source, sourceIds) -> {
+            regions.add(source);
+            if (source.equals(destination)) {
+                // An earlier move to this region may still be undelivered, so this request queues behind it.
+                sendEnrollment(source, requestId, findIndexes(sourceIds));
+                return;
+            }
+            for (int index : findIndexes(sourceIds)) {
+                directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, destination);
+            }
+            for (List<String> chunk : Lists.partition(sourceIds, MAX_ITEM_DEVICE_COUNT)) {
+                ReleaseDevices.Builder release =
+                        ReleaseDevices.newBuilder().addAllDeviceIds(chunk).setDestinationRegion(destination);
+                outbox.addChange(source, requestId, RegistryChange.newBuilder().setReleaseDevices(release));
+            }
+        });
+        if (!destination.isEmpty()) {
+            regions.add(destination);
+        }
+        return Decisions.acceptForRegions(regions);
+    }
+
+    /** Takes the second step of a move or removal, after the source has confirmed {@code item}. */
+    void completeRelease(OutboxItem item, List<TransferRecord> transferRecords, long nowMillis) {
+        Map<String, TransferRecord> recordsById = new HashMap<>();
+        transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
+        Map<String, List<TransferRecord>> recordsByDestination = new TreeMap<>();
+        for (String deviceId : item.getChange().getReleaseDevices().getDeviceIdsList()) {
+            // A cell that was rebuilt before the release has no record of the device.
+            TransferRecord record = recordsById.computeIfAbsent(
+                    deviceId,
+                    _ -> TransferRecord.newBuilder()
+                            .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId))
+                            .setEpoch(cells.getLastEpoch())
+                            .setTransferMillis(nowMillis)
+                            .build());
+            int index = directory.findDeviceIndex(deviceId);
+            String destination = directory.getFinalRegion(index);
+            if (destination.isEmpty()) {
+                directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_REMOVED, "");
+                putRemovedDevice(record);
+            } else {
+                recordsByDestination
+                        .computeIfAbsent(destination, _ -> new ArrayList<>())
+                        .add(record);
+            }
+        }
+        recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
+    }
+
+    Decision rotateKeys(String requestId, List<String> deviceIds) {
+        Optional<Decision> refusal = checkOwned(deviceIds);
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
+        Map<String, List<String>> idsByRegion = groupByRegion(deviceIds);
+        idsByRegion.forEach((region, regionIds) -> {
+            RoaringBitmap indexes = findIndexes(regionIds);
+            indexes.stream().forEach(directory::incrementKeyGeneration);
+            sendEnrollment(region, requestId, indexes);
+        });
+        return Decisions.acceptForRegions(idsByRegion.keySet());
+    }
+
+    /** Sends every device that {@code region} owns to a cell that has none. */
+    void sendAllDevices(String region) {
+        var owned = new RoaringBitmap();
+        directory.getDevicesOfRegion(region).stream()
+                .filter(index -> directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED)
+                .forEach(owned::add);
+        sendEnrollment(region, "", owned);
+    }
+
+    /** Builds the message for {@code item} from the newest records and restrictions. */
+    RegistryChange createChange(OutboxItem item) {
+        RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());
+        if (item.hasEnrolledDevices()) {
+            EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
+            for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
+                enrollment.addDevices(directory.getRecord(index));
+            }
+        } else if (item.hasAdoption()) {
+            Map<Integer, TransferRecord.Builder> transfers = new LinkedHashMap<>();
+            for (TransferRecord record : item.getAdoption().getRecordsList()) {
+                int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
+                transfers.put(index, record.toBuilder().setDevice(directory.getRecord(index)));
+            }
+            restrictions.attachRestrictions(transfers);
+            AdoptDevices.Builder adoption =
+                    change.getAdoptDevicesBuilder().setEpoch(item.getAdoption().getEpoch());
+            transfers.values().forEach(adoption::addRecords);
+        }
+        return change.build();
+    }
+
+    List<TransferRecord> listRemovedDevices() {
+        return List.copyOf(removedDevices.values());
+    }
+
+    void putRemovedDevice(TransferRecord record) {
+        removedDevices.put(record.getDevice().getDeviceId(), record);
+    }
+
+    private void sendEnrollment(String region, String requestId, RoaringBitmap devices) {
+        RoaringBitmap remaining = devices.clone();
+        while (!remaining.isEmpty()) {
+            RoaringBitmap chunk = remaining.limit(MAX_ITEM_DEVICE_COUNT);
+            remaining.andNot(chunk);
+            chunk.runOptimize();
+            outbox.addItem(region, requestId, OutboxItem.newBuilder().setEnrolledDevices(Bitmaps.encodeBitmap(chunk)));
+        }
+    }
+
+    /** The epoch is drawn after every release of {@code records}, so it is above each of their sequence numbers. */
+    private void sendAdoption(String region, String requestId, List<TransferRecord> records) {
+        if (records.isEmpty()) {
+            return;
+        }
+        records.forEach(record ->
+                directory.setOwner(directory.findDeviceIndex(record.getDevice().getDeviceId()), region));
+        AdoptDevices.Builder adoption =
+                AdoptDevices.newBuilder().setEpoch(cells.drawEpoch()).addAllRecords(records);
+        outbox.addItem(region, requestId, OutboxItem.newBuilder().setAdoption(adoption));
+    }
+
+    private Optional<Decision> checkOwned(List<String> deviceIds) {
+        List<String> unknownIds = new ArrayList<>();
+        List<String> releasingIds = new ArrayList<>();
+        for (String deviceId : deviceIds) {
+            int index = directory.findDeviceIndex(deviceId);
+            if (index == DeviceIdTable.NOT_FOUND || directory.isRemoved(index)) {
+                unknownIds.add(deviceId);
+            } else if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
+                releasingIds.add(deviceId);
+            }
+        }
+        if (!unknownIds.isEmpty()) {
+            return Optional.of(Decisions.refuseAsUnknown("device_ids", unknownIds));
+        }
+        return releasingIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Decisions.refuseAsConflict(
+                        "An earlier move or removal of these devices is pending: " + Decisions.listIds(releasingIds)));
+    }
+
+    private Map<String, List<String>> groupByRegion(List<String> deviceIds) {
+        return deviceIds.stream()
+                .collect(Collectors.groupingBy(
+                        deviceId -> directory.getRegion(directory.findDeviceIndex(deviceId)),
+                        TreeMap::new,
+                        Collectors.toList()));
+    }
+
+    private RoaringBitmap findIndexes(List<String> deviceIds) {
+        return RoaringBitmap.bitmapOfUnordered(
+                deviceIds.stream().mapToInt(directory::findDeviceIndex).toArray());
+    }
+}

@@ -1,0 +1,308 @@
+package io.gridshed.core.center;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventDelivered;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.RebalanceShares;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.region.proto.EventSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** The events, each with its desired state per region and how far that state has been delivered. */
+public final class EventTable {
+    public static final long MAX_DURATION_MILLIS = Duration.ofDays(7).toMillis();
+
+    /** Cancel-all includes events this long past their hard end, so that an error of the center's clock omits none. */
+    private static final long CLOCK_ERROR_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
+
+    private final LinkedHashMap<String, EventRecord> events = new LinkedHashMap<>();
+    private final Set<String> undeliveredEventIds = new LinkedHashSet<>();
+
+    /** An event state that {@code region} has yet to confirm. */
+    public record Delivery(String region, EventSpec spec) {}
+
+    EventTable() {}
+
+    public Optional<EventRecord> findEvent(String eventId) {
+        return Optional.ofNullable(events.get(eventId));
+    }
+
+    /** Returns all events, oldest first. */
+    public List<EventRecord> listEvents() {
+        return List.copyOf(events.values());
+    }
+
+    public List<Delivery> listDeliveries() {
+        List<Delivery> deliveries = new ArrayList<>();
+        for (String eventId : undeliveredEventIds) {
+            EventRecord event = requireNonNull(events.get(eventId));
+            event.getSharesMap().forEach((region, share) -> {
+                if (isUndelivered(share)) {
+                    deliveries.add(new Delivery(region, createSpec(event, share)));
+                }
+            });
+        }
+        return deliveries;
+    }
+
+    /** Returns the time after which no device is curtailed, provided that a cancel has been delivered. */
+    public static long getHardEndMillis(EventRecord event) {
+        long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
+        return event.getIsCancelled()
+                ? Math.min(hardEndMillis, event.getCancelMillis() + event.getCancelRampMillis())
+                : hardEndMillis;
+    }
+
+    public static boolean isUndelivered(Share share) {
+        return share.getDeliveredRevision() < share.getRevision();
+    }
+
+    /** Returns whether the region accepts no further amend, because the event was cancelled or has ended there. */
+    public static boolean isClosed(Share share) {
+        return share.getIsCancelledLocally() || share.getAppliedRevision() < share.getDeliveredRevision();
+    }
+
+    public static EventSpec createSpec(EventRecord event, Share share) {
+        return EventSpec.newBuilder()
+                .setEventId(event.getEventId())
+                .setRevision(share.getRevision())
+                .setScope(event.getScope())
+                .setTargetWatts(share.getWatts())
+                .setStartMillis(event.getStartMillis())
+                .setEndMillis(event.getEndMillis())
+                .setRestoreWindowMillis(event.getRestoreWindowMillis())
+                .setRampInMillis(event.getRampInMillis())
+                .setPriority(event.getPriority())
+                .setIsCancelled(event.getIsCancelled())
+                .setCancelRampMillis(event.getCancelRampMillis())
+                .build();
+    }
+
+    /** Returns why {@code event} cannot run at {@code nowMillis}, if its times are the reason. */
+    public static Optional<String> findTimeError(EventRecord event, long nowMillis) {
+        Instant end = Instant.ofEpochMilli(event.getEndMillis());
+        if (event.getEndMillis() <= Math.max(nowMillis, event.getStartMillis())) {
+            return Optional.of("end=%s must be after the start (%s) and the present time (%s)"
+                    .formatted(end, Instant.ofEpochMilli(event.getStartMillis()), Instant.ofEpochMilli(nowMillis)));
+        }
+        if (event.getEndMillis() - event.getStartMillis() > MAX_DURATION_MILLIS) {
+            return Optional.of("end=" + end + " must be at most 7 days after the start");
+        }
+        return Optional.empty();
+    }
+
+    Decision createEvent(CreateEvent request, long nowMillis) {
+        Map<String, Double> capacities = new TreeMap<>(request.getCapacityWattsMap());
+        EventRecord draft = request.getEvent().toBuilder()
+                .setQuotedCapacityWatts(capacities.values().stream().reduce(0.0, Double::sum))
+                .build();
+        if (events.containsKey(draft.getEventId())) {
+            return Decisions.refuseAsConflict("event_id=" + draft.getEventId() + " already exists");
+        }
+        Optional<String> timeError = findTimeError(draft, nowMillis);
+        if (timeError.isPresent()) {
+            return Decisions.refuseAsConflict(timeError.get());
+        }
+        List<String> unreachable = request.getUnreachableRegionsList();
+        if (capacities.isEmpty() || (draft.getNamedRegionsCount() > 0 && !unreachable.isEmpty())) {
+            return Decisions.refuseAsConflict("Cannot create the event: regions=" + unreachable
+                            + " are cut off or have no quorum. Send a new request once they are reachable.")
+                    .toBuilder()
+                    .addAllRefusedRegions(unreachable)
+                    .build();
+        }
+        List<String> warnings =
+                request.hasGuardLimits() ? EventGuards.findWarnings(draft, request.getGuardLimits()) : List.of();
+        if (!warnings.isEmpty()) {
+            return EventGuards.requireConfirmation(warnings);
+        }
+        EventRecord.Builder event = draft.toBuilder().setRevision(1).setEventNumber(events.size() + 1L);
+        RegionShares.splitTarget(draft.getTargetWatts(), capacities)
+                .forEach((region, watts) -> event.putShares(
+                        region,
+                        Share.newBuilder().setWatts(watts).setRevision(1).build()));
+        return Decision.newBuilder()
+                .addEvents(putEvent(event.build()))
+                .addAllRefusedRegions(unreachable)
+                .build();
+    }
+
+    Decision amendEvent(AmendEvent request, long nowMillis) {
+        EventRecord current = events.get(request.getEventId());
+        if (current == null) {
+            return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
+        }
+        Map<String, Share> openShares = Maps.filterValues(current.getSharesMap(), share -> !isClosed(share));
+        if (current.getIsCancelled() || current.getEndMillis() <= nowMillis || openShares.isEmpty()) {
+            return Decisions.refuseAsConflict("Cannot amend event_id=%s: it %s"
+                    .formatted(
+                            request.getEventId(),
+                            current.getIsCancelled() ? "is cancelled" : "has ended in every region"));
+        }
+        EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
+        if (request.hasTargetWatts()) {
+            event.setTargetWatts(request.getTargetWatts());
+        }
+        if (request.hasEndMillis()) {
+            event.setEndMillis(request.getEndMillis());
+        }
+        if (request.hasRestoreWindowMillis()) {
+            event.setRestoreWindowMillis(request.getRestoreWindowMillis());
+        }
+        Optional<Decision> refusal = checkAmendment(request, current, event.build(), nowMillis);
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
+        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
+        long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
+        long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
+        RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
+                .forEach((region, watts) -> reviseShare(event, region, watts));
+        return Decision.newBuilder().addEvents(putEvent(event.build())).build();
+    }
+
+    Decision cancelEvents(CancelEvents request, long nowMillis) {
+        List<EventRecord> selected;
+        if (request.getEventId().isEmpty()) {
+            selected = events.values().stream()
+                    .filter(event -> nowMillis < getHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
+                            || undeliveredEventIds.contains(event.getEventId()))
+                    .toList();
+        } else {
+            selected = findEvent(request.getEventId()).stream().toList();
+            if (selected.isEmpty()) {
+                return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
+            }
+        }
+        Decision.Builder decision = Decision.newBuilder();
+        selected.forEach(event -> decision.addEvents(cancelEvent(event, request.getRampMillis(), nowMillis)));
+        return decision.build();
+    }
+
+    void rebalanceShares(RebalanceShares request) {
+        EventRecord current = events.get(request.getEventId());
+        if (current == null || current.getRevision() != request.getBaseRevision() || current.getIsCancelled()) {
+            return;
+        }
+        Map<String, Long> changes = Maps.filterEntries(
+                request.getShareWattsMap(),
+                entry -> current.getSharesOrThrow(entry.getKey()).getWatts() != entry.getValue());
+        if (changes.keySet().stream().map(current::getSharesOrThrow).anyMatch(EventTable::isClosed)) {
+            return;
+        }
+        EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
+        changes.forEach((region, watts) -> reviseShare(event, region, watts));
+        putEvent(event.build());
+    }
+
+    void recordDelivery(EventDelivered delivery) {
+        updateShare(
+                delivery.getEventId(),
+                delivery.getRegion(),
+                share -> share.toBuilder()
+                        .setDeliveredRevision(Math.max(share.getDeliveredRevision(), delivery.getDeliveredRevision()))
+                        .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
+                        .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
+                        .build());
+    }
+
+    void recordLocalCancel(String eventId, String region) {
+        updateShare(
+                eventId,
+                region,
+                share -> share.toBuilder().setIsCancelledLocally(true).build());
+    }
+
+    /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */
+    void resetDeliveries(String region, long nowMillis) {
+        for (EventRecord event : listEvents()) {
+            if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
+                updateShare(
+                        event.getEventId(),
+                        region,
+                        share -> isClosed(share)
+                                ? share
+                                : share.toBuilder()
+                                        .clearDeliveredRevision()
+                                        .clearAppliedRevision()
+                                        .build());
+            }
+        }
+    }
+
+    EventRecord putEvent(EventRecord event) {
+        events.put(event.getEventId(), event);
+        if (event.getSharesMap().values().stream().anyMatch(EventTable::isUndelivered)) {
+            undeliveredEventIds.add(event.getEventId());
+        } else {
+            undeliveredEventIds.remove(event.getEventId());
+        }
+        return event;
+    }
+
+    /** Guards only the values that the amend raises, so that reducing a confirmed event needs no confirmation. */
+    private static Optional<Decision> checkAmendment(
+            AmendEvent request, EventRecord current, EventRecord amended, long nowMillis) {
+        Optional<String> timeError = findTimeError(amended, nowMillis);
+        if (timeError.isPresent() || !request.hasGuardLimits()) {
+            return timeError.map(Decisions::refuseAsConflict);
+        }
+        List<String> warnings = new ArrayList<>();
+        if (amended.getTargetWatts() > current.getTargetWatts()) {
+            EventGuards.checkTarget(amended, request.getGuardLimits()).ifPresent(warnings::add);
+        }
+        if (amended.getEndMillis() > current.getEndMillis()) {
+            EventGuards.checkDuration(amended, request.getGuardLimits()).ifPresent(warnings::add);
+        }
+        return warnings.isEmpty() ? Optional.empty() : Optional.of(EventGuards.requireConfirmation(warnings));
+    }
+
+    /** A second cancel changes the event only if it shortens the ramp. */
+    private EventRecord cancelEvent(EventRecord current, long rampMillis, long nowMillis) {
+        if (current.getIsCancelled() && current.getCancelRampMillis() <= rampMillis) {
+            return current;
+        }
+        EventRecord.Builder event = current.toBuilder()
+                .setRevision(current.getRevision() + 1)
+                .setIsCancelled(true)
+                .setCancelMillis(nowMillis)
+                .setCancelRampMillis(rampMillis);
+        current.getSharesMap().forEach((region, share) -> reviseShare(event, region, share.getWatts()));
+        return putEvent(event.build());
+    }
+
+    private static void reviseShare(EventRecord.Builder event, String region, long watts) {
+        event.putShares(
+                region,
+                event.getSharesOrThrow(region).toBuilder()
+                        .setWatts(watts)
+                        .setRevision(event.getRevision())
+                        .build());
+    }
+
+    private void updateShare(String eventId, String region, UnaryOperator<Share> update) {
+        EventRecord event = events.get(eventId);
+        if (event != null && event.containsShares(region)) {
+            putEvent(event.toBuilder()
+                    .putShares(region, update.apply(event.getSharesOrThrow(region)))
+                    .build());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.region.proto.RegistryChange;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The registry changes that each region has yet to confirm, in the order in which it must apply them. An item leaves
+ * only after all earlier items of its region have left.
+ */
+public final class Outbox {
+    /** The sequence of the change that gives a new cell its epoch. It precedes every item, whenever it is sent. */
+    public static final long SET_EPOCH_SEQUENCE = 1;
+
+    private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
+    private long lastSequence = SET_EPOCH_SEQUENCE;
+
+    Outbox() {}
+
+    /** Returns the first item of {@code region} with a sequence above {@code afterSequence}. */
+    public Optional<OutboxItem> findNextItem(String region, long afterSequence) {
+        return Optional.ofNullable(getItems(region).higherEntry(afterSequence)).map(Map.Entry::getValue);
+    }
+
+    /** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
+    public int countItems(Collection<String> regions, long maxSequence) {
+        return regions.stream()
+                .mapToInt(region -> getItems(region).headMap(maxSequence, true).size())
+                .sum();
+    }
+
+    /** Returns the regions in which request {@code requestId} is not yet in effect. */
+    public Set<String> findPendingRegions(String requestId) {
+        Set<String> regions = new TreeSet<>();
+        for (OutboxItem item : listItems()) {
+            if (item.getRequestId().equals(requestId)) {
+                regions.add(item.getRegion());
+                regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
+            }
+        }
+        regions.remove("");
+        return regions;
+    }
+
+    /** Returns the sequence of the newest item that was ever added. */
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** @param requestId the request that waits for the item, or the empty string */
+    void addItem(String region, String requestId, OutboxItem.Builder content) {
+        putItem(content.setRegion(region)
+                .setRequestId(requestId)
+                .setSequence(++lastSequence)
+                .build());
+    }
+
+    void addChange(String region, String requestId, RegistryChange.Builder change) {
+        addItem(region, requestId, OutboxItem.newBuilder().setChange(change));
+    }
+
+    /** Removes the oldest item of {@code region} if it has {@code sequence}. */
+    Optional<OutboxItem> removeFirstItem(String region, long sequence) {
+        Optional<OutboxItem> first = findNextItem(region, 0).filter(item -> item.getSequence() == sequence);
+        first.ifPresent(_ -> getItems(region).remove(sequence));
+        return first;
+    }
+
+    void removeItems(String region, Predicate<OutboxItem> filter) {
+        getItems(region).values().removeIf(filter);
+    }
+
+    List<OutboxItem> listItems() {
+        return itemsByRegion.values().stream()
+                .flatMap(items -> items.values().stream())
+                .toList();
+    }
+
+    void putItem(OutboxItem item) {
+        getItems(item.getRegion()).put(item.getSequence(), item);
+    }
+
+    void restoreLastSequence(long sequence) {
+        lastSequence = sequence;
+    }
+
+    private NavigableMap<Long, OutboxItem> getItems(String region) {
+        return itemsByRegion.computeIfAbsent(region, _ -> new TreeMap<>());
+    }
+}

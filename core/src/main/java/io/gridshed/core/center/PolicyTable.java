@@ -1,0 +1,88 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.RevokeTokens;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The programs and tokens, which apply to every region alike. */
+public final class PolicyTable {
+    private final CellTable cells;
+    private final Outbox outbox;
+    private final Map<String, Program> programs = new TreeMap<>();
+    private final Map<String, TokenRecord> tokens = new TreeMap<>();
+
+    PolicyTable(CellTable cells, Outbox outbox) {
+        this.cells = cells;
+        this.outbox = outbox;
+    }
+
+    /** Returns the programs, ordered by name. */
+    public List<Program> listPrograms() {
+        return List.copyOf(programs.values());
+    }
+
+    /** Returns the tokens that were issued or revoked through the log, ordered by identifier. */
+    public List<TokenRecord> listTokens() {
+        return List.copyOf(tokens.values());
+    }
+
+    public Optional<TokenRecord> findToken(String tokenId) {
+        return Optional.ofNullable(tokens.get(tokenId));
+    }
+
+    Decision defineProgram(String requestId, Program program) {
+        putProgram(program);
+        cells.getRegions().forEach(region -> sendProgram(region, requestId, program));
+        return Decisions.acceptForRegions(cells.getRegions());
+    }
+
+    Decision issueToken(TokenRecord token) {
+        if (tokens.containsKey(token.getTokenId())) {
+            return Decisions.refuseAsConflict("token_id=" + token.getTokenId() + " already exists");
+        }
+        putToken(token);
+        return Decision.getDefaultInstance();
+    }
+
+    /** The caller has checked that the token exists; the first administrator's has no record until now. */
+    Decision revokeToken(String requestId, String tokenId) {
+        TokenRecord token = tokens.getOrDefault(tokenId, TokenRecord.getDefaultInstance());
+        putToken(token.toBuilder().setTokenId(tokenId).setIsRevoked(true).build());
+        cells.getRegions().forEach(region -> sendRevocation(region, requestId, tokenId));
+        return Decisions.acceptForRegions(cells.getRegions());
+    }
+
+    /** Sends every revocation and program to a cell that has none. */
+    void sendAllPolicies(String region) {
+        tokens.values().stream()
+                .filter(TokenRecord::getIsRevoked)
+                .forEach(token -> sendRevocation(region, "", token.getTokenId()));
+        programs.values().forEach(program -> sendProgram(region, "", program));
+    }
+
+    void putProgram(Program program) {
+        programs.put(program.getName(), program);
+    }
+
+    void putToken(TokenRecord token) {
+        tokens.put(token.getTokenId(), token);
+    }
+
+    private void sendProgram(String region, String requestId, Program program) {
+        outbox.addChange(region, requestId, RegistryChange.newBuilder().setPutProgram(program));
+    }
+
+    private void sendRevocation(String region, String requestId, String tokenId) {
+        outbox.addChange(
+                region,
+                requestId,
+                RegistryChange.newBuilder()
+                        .setRevokeTokens(RevokeTokens.newBuilder().addTokenIds(tokenId)));
+    }
+}
