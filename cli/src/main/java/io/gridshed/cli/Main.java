@@ -2,6 +2,7 @@ package io.gridshed.cli;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.cluster.ClusterCommand;
+import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class})
+        subcommands = {ClusterCommand.class, ServerCommand.class})
 public final class Main {
     private Main() {}
 

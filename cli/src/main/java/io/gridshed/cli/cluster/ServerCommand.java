@@ -1,0 +1,66 @@
+package io.gridshed.cli.cluster;
+
+import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.node.FatalErrors;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.center.CenterNode;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.region.RegionNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code server} command. */
+@Command(name = "server", description = "Run one node in the foreground.")
+public final class ServerCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.yaml.")
+    private Path configFile;
+
+    @Option(names = "--node", required = true, paramLabel = "ID", description = "The node's identifier in that file.")
+    private String nodeId;
+
+    @Option(
+            names = NodeProcesses.SUPERVISED_OPTION,
+            description = "Exit when standard input closes, so that the node cannot outlive its parent process.")
+    private boolean isSupervised;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
+        if (isSupervised) {
+            Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
+        }
+        NodeContext context = NodeContext.open(new ClusterDirectory(configFile), nodeId);
+        AutoCloseable node = context.node().isCenter() ? CenterNode.start(context) : RegionNode.start(context);
+        Logger logger = LoggerFactory.getLogger(ServerCommand.class);
+        logger.info("Started node={} operator_api={}", nodeId, context.node().getOperatorUri());
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));
+        Thread.currentThread().join();
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void stopNode(AutoCloseable node, Logger logger) {
+        try {
+            node.close();
+            logger.info("Stopped");
+        } catch (Exception e) {
+            logger.warn("The node did not stop cleanly", e);
+        }
+    }
+
+    private static void haltAtEndOfInput() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Runtime.getRuntime().halt(ExitStatus.SUCCESS);
+    }
+}

@@ -1,0 +1,99 @@
+package io.gridshed.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.gridshed.api.node.SystemTimeSource;
+import java.net.DatagramSocket;
+import java.net.Socket;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** A module may depend only on those before it. */
+    private static final List<String> MODULES =
+            List.of("protocol", "agent", "core", "replication", "api", "region", "center", "simulator", "cli");
+
+    private static final String[] SERVER_PACKAGES = toPackages("core", "replication", "api", "region", "center");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.gridshed");
+
+    @Test
+    void modulesDependOnlyOnEarlierModules() {
+        for (int index = 0; index < MODULES.size() - 1; index++) {
+            String[] laterModules = MODULES.subList(index + 1, MODULES.size()).toArray(String[]::new);
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(toPackages(MODULES.get(index)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(toPackages(laterModules))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void centerDoesNotDependOnRegion() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("center"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("region"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreAndAgentUseNoFilesSocketsThreadsOrClocks() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("core", "agent"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "io.netty..", "io.grpc..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Socket.class, DatagramSocket.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .check(CLASSES);
+    }
+
+    /** The scenario runner steps a server's clock by rewriting that one class. */
+    @Test
+    void serversReadTheWallClockOnlyThroughSystemTimeSource() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(SERVER_PACKAGES)
+                .and()
+                .doNotBelongToAnyOf(SystemTimeSource.class)
+                .should()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(CLASSES);
+    }
+
+    @Test
+    void everyPackageIsCheckedForNullness() {
+        classes()
+                .that()
+                .haveSimpleName("package-info")
+                .should()
+                .beAnnotatedWith(NullMarked.class)
+                .check(CLASSES);
+    }
+
+    private static String[] toPackages(String... modules) {
+        return Arrays.stream(modules)
+                .map(module -> "io.gridshed." + module + "..")
+                .toArray(String[]::new);
+    }
+}

@@ -1,0 +1,80 @@
+package io.gridshed.region;
+
+import com.google.common.collect.Range;
+import com.google.common.io.Closer;
+import io.gridshed.api.http.HttpServer;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.dispatch.RoundScheduler;
+import io.gridshed.region.gateway.Gateway;
+import io.gridshed.region.readings.RegionReadings;
+import io.gridshed.region.results.RegionResults;
+import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One node of a region's cell. It starts the subsystems, connects them, and stops them in reverse order. */
+public final class RegionNode implements AutoCloseable {
+    private final Closer closer = Closer.create();
+
+    private RegionNode() {}
+
+    /** Returns once the node listens, which may be before it has caught up. */
+    public static RegionNode start(NodeContext context) throws IOException {
+        var node = new RegionNode();
+        try {
+            node.startSubsystems(context);
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        return node;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private void startSubsystems(NodeContext context) throws IOException {
+        var observations = new DeviceObservations();
+        RegionControl control = RegionControl.start(context, observations);
+        closer.register(control::close);
+        ResultStore resultStore = ResultStore.open(context);
+        RegionReadings readings = RegionReadings.start(
+                context,
+                control,
+                resultStore,
+                (startMillis, endMillis) ->
+                        resultStore.getRetainedMillis().intersects(Range.closedOpen(startMillis, endMillis)));
+        closer.register(readings::close);
+        RegionResults results =
+                RegionResults.start(context, control, readings.getSource(), readings.getResultsLog(), resultStore);
+        closer.register(results::close);
+        RoundScheduler scheduler = RoundScheduler.start(context, control, observations);
+        closer.register(scheduler::close);
+        Gateway gateway = Gateway.start(context, control, observations, readings.getSink());
+        closer.register(gateway::close);
+
+        List<BindableService> services = new ArrayList<>(control.createServices(scheduler));
+        services.addAll(gateway.getServices());
+        services.add(results.getService());
+        closer.register(RpcServer.start(context.node(), context.secrets(), services)::close);
+
+        List<Route> routes = new ArrayList<>(results.getRoutes());
+        Map<String, ReplicatedLog> logs = Map.of(
+                LogKind.CONTROL.getLogName(),
+                control.getLog(),
+                LogKind.READINGS.getLogName(),
+                readings.getResultsLog());
+        closer.register(HttpServer.start(context, logs, control::isTokenRevoked, routes)::close);
+    }
+}
