@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param certificateAuthorityFile the cluster's CA certificate in PEM, which MQTT devices trust
  * @param history receives the fleet's files; the caller closes it after the fleet
  * @param threadCount the number of event loops; 0 to choose from the device count and the processor count
+ * @param keepsAcknowledgedReadings whether {@code inject_reading_faults} can resend readings of the run as well as
+ *     history; it costs 24 bytes per reading
  */
 public record FleetOptions(
         Population population,
@@ -19,4 +21,16 @@ public record FleetOptions(
         Path credentialsFile,
         @Nullable Path certificateAuthorityFile,
         HistoryWriter history,
-        int threadCount) {}
+        int threadCount,
+        boolean keepsAcknowledgedReadings) {
+    /** Options for a timeline without reading faults. */
+    public FleetOptions(
+            Population population,
+            Shard shard,
+            Path credentialsFile,
+            @Nullable Path certificateAuthorityFile,
+            HistoryWriter history,
+            int threadCount) {
+        this(population, shard, credentialsFile, certificateAuthorityFile, history, threadCount, false);
+    }
+}

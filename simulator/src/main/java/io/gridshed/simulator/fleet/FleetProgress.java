@@ -14,6 +14,13 @@ public record FleetProgress(int runningCount, int connectedCount, int historyUpl
         return connectedCount == runningCount && historyUploadedCount == runningCount;
     }
 
+    public FleetProgress plus(FleetProgress other) {
+        return new FleetProgress(
+                runningCount + other.runningCount,
+                connectedCount + other.connectedCount,
+                historyUploadedCount + other.historyUploadedCount);
+    }
+
     @Override
     public String toString() {
         return String.format(

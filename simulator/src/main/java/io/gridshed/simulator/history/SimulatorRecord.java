@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  *
  * @param cpuSeconds of the whole process, with garbage collection and history compression
  * @param socketDropCount datagrams that a full send buffer refused
+ * @param comfortViolationCount appliances whose comfort limit a command crossed
+ * @param timeFactor appliance seconds per wall second
  */
 public record SimulatorRecord(
         @JsonProperty("end_us") long endMicros,
@@ -20,4 +22,6 @@ public record SimulatorRecord(
         @JsonProperty("scheduling_lag_max_ms") double lagMaxMillis,
         long sentDatagramCount,
         long receivedDatagramCount,
-        long socketDropCount) {}
+        long socketDropCount,
+        int comfortViolationCount,
+        double timeFactor) {}

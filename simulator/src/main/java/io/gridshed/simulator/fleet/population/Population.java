@@ -111,7 +111,9 @@ public final class Population {
     /** @param originMillis the time at which the appliances start; earlier readings are history */
     public ApplianceModel createApplianceModel(long originMillis) throws IOException {
         FleetSettings settings = definition.fleet();
-        LoadTrace trace = settings.traceFile() == null ? null : LoadTrace.readFile(Path.of(settings.traceFile()), null);
+        LoadTrace trace = settings.traceFile() == null
+                ? null
+                : LoadTrace.readFile(Path.of(settings.traceFile()), settings.traceStart());
         return new ApplianceModel(
                 settings.loadModel(),
                 settings.deviceTypes(),

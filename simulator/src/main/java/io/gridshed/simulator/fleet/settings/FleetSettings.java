@@ -12,6 +12,7 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
 import io.gridshed.simulator.appliance.LoadModel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param feederSizeSigma the standard deviation of the logarithm of a feeder's size
  * @param devicesPerHomeMean the devices of a home share a feeder and a link
  * @param traceFile the readings file that the {@code trace} load model replays
+ * @param traceStart the time in that file at which the replay starts; by default one day before its end
  */
 public record FleetSettings(
         Map<String, Double> regionFractions,
@@ -34,6 +36,7 @@ public record FleetSettings(
         double mqttFraction,
         LoadModel loadModel,
         @Nullable String traceFile,
+        @Nullable Instant traceStart,
         Map<DeviceType, DeviceTypeSettings> deviceTypes) {
     public FleetSettings {
         regionFractions = ImmutableMap.copyOf(checkPresent("region_fractions", regionFractions));

@@ -37,15 +37,6 @@ public final class TaskWheel {
         tails[slot] = task;
     }
 
-    public void scheduleAction(long dueTick, Runnable action) {
-        scheduleTask(dueTick, new Task() {
-            @Override
-            protected void run() {
-                action.run();
-            }
-        });
-    }
-
     /** Runs the tasks of the next tick, and returns their number. */
     public int runNextTick() {
         long tick = nextTick++;

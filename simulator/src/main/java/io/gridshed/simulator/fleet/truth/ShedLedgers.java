@@ -4,9 +4,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.history.TruthRecord;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The ledgers of one event loop, by event and region. Not thread-safe. */
 public final class ShedLedgers {
@@ -17,10 +15,10 @@ public final class ShedLedgers {
         return ledgers.row(eventId).computeIfAbsent(region, _ -> new ShedLedger(eventId, region, nowMillis));
     }
 
-    public Map<String, EventTruth> getTruthByEvent() {
-        Map<String, EventTruth> truth = new HashMap<>();
-        ledgers.values().forEach(ledger -> truth.merge(ledger.getEventId(), ledger.getTruth(), EventTruth::plus));
-        return truth;
+    public EventTruth getEventTruth(String eventId) {
+        return ledgers.row(eventId).values().stream()
+                .map(ShedLedger::getTruth)
+                .reduce(EventTruth.NONE, EventTruth::plus);
     }
 
     public List<TruthRecord> toRecords() {

@@ -1,0 +1,273 @@
+package io.gridshed.simulator.fleet;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
+import io.gridshed.simulator.fleet.link.DatagramCounts;
+import io.gridshed.simulator.fleet.population.FleetCredentials;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.runtime.DeviceGroup;
+import io.gridshed.simulator.fleet.runtime.FleetBlueprint;
+import io.gridshed.simulator.fleet.runtime.StepInstance;
+import io.gridshed.simulator.fleet.step.DeviceSelections;
+import io.gridshed.simulator.fleet.step.DeviceSelector;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.history.SimulatorRecord;
+import io.gridshed.simulator.random.RandomStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** One shard of a fleet, divided by home among event loops that share nothing. */
+public final class SimulatedFleet implements Fleet {
+    private static final int MIN_DEVICES_PER_THREAD = 25_000;
+    private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final FleetOptions options;
+    private final List<DeviceGroup> groups;
+    private final DeviceSelections selections;
+    private volatile SimulatorLoad startLoad = SimulatorLoad.measureNow(DatagramCounts.ZERO);
+    private boolean isClosed;
+
+    private SimulatedFleet(FleetOptions options, BitSet shardDevices, List<DeviceGroup> groups) {
+        this.options = options;
+        this.groups = groups;
+        selections = new DeviceSelections(options.population(), shardDevices, this::findCurtailedDevices);
+    }
+
+    /** Builds the devices, which then boot and connect in the background. Shard 0 also writes {@code devices.csv}. */
+    public static Fleet start(FleetOptions options) throws IOException {
+        Population population = options.population();
+        var shardDevices = new BitSet();
+        IntStream.range(0, population.getDeviceCount())
+                .filter(device -> options.shard().containsHome(population.getHome(device)))
+                .forEach(shardDevices::set);
+        var runningDevices = (BitSet) shardDevices.clone();
+        shardDevices.stream().filter(population::isPermanentlyOffline).forEach(runningDevices::clear);
+        var credentials = FleetCredentials.readFile(options.credentialsFile(), population, runningDevices::get);
+        List<int[]> partitions =
+                partitionDevices(options, runningDevices.stream().toArray());
+        writeInitialHistory(options, shardDevices, partitions.size());
+
+        long intervalMillis = population.getDefinition().telemetry().intervalSeconds() * 1000L;
+        long originMillis = ReferenceClock.getMicros() / 1000 / intervalMillis * intervalMillis;
+        var blueprint =
+                new FleetBlueprint(options, credentials, population.createApplianceModel(originMillis), originMillis);
+        List<DeviceGroup> groups = IntStream.range(0, partitions.size())
+                .parallel()
+                .mapToObj(number -> createGroup(blueprint, number, partitions.get(number)))
+                .toList();
+        for (int number = 0; number < groups.size(); number++) {
+            groups.get(number).getLoop().startThread("fleet-" + number, groups.get(number));
+        }
+        return new SimulatedFleet(options, shardDevices, groups);
+    }
+
+    @Override
+    public FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener)
+            throws InterruptedException {
+        FleetProgress progress = getProgress();
+        long changeNanos = System.nanoTime();
+        long reportNanos = changeNanos;
+        while (!progress.isReady() && System.nanoTime() - changeNanos < stallTimeout.toNanos()) {
+            Thread.sleep(PROGRESS_POLL_INTERVAL);
+            FleetProgress previous = progress;
+            progress = getProgress();
+            long nowNanos = System.nanoTime();
+            changeNanos = progress.equals(previous) ? changeNanos : nowNanos;
+            if (Duration.ofNanos(nowNanos - reportNanos).toSeconds() >= 1) {
+                reportNanos = nowNanos;
+                listener.accept(progress);
+            }
+        }
+        return progress;
+    }
+
+    @Override
+    public void startTimeline() {
+        runOnGroups(DeviceGroup::startOutages);
+        queryGroups(group -> group.getLoop().takeLagMicros());
+        startLoad = SimulatorLoad.measureNow(
+                queryGroups(DeviceGroup::getDatagramCounts).stream().reduce(DatagramCounts.ZERO, DatagramCounts::plus));
+    }
+
+    @Override
+    public void runStep(DeviceStep step, int stepIndex, @Nullable String saveAs) {
+        var instance = new StepInstance(
+                deriveStepSeed(stepIndex),
+                Objects.requireNonNullElse(saveAs, "timeline[" + stepIndex + "]"),
+                ReferenceClock.getMicros());
+        BitSet selection = step instanceof DeviceStep.OnDevices onDevices
+                ? selections.selectDevices(onDevices.devices(), instance.seed(), saveAs)
+                : new BitSet();
+        runOnGroups(group -> group.startStep(step, instance, selection));
+    }
+
+    @Override
+    public List<String> selectDeviceIds(DeviceSelector selector, int stepIndex, @Nullable String saveAs) {
+        return selections.selectDevices(selector, deriveStepSeed(stepIndex), saveAs).stream()
+                .mapToObj(Population::formatDeviceId)
+                .toList();
+    }
+
+    @Override
+    public void recordMove(List<String> deviceIds, String destinationRegion) {
+        selections.recordMove(deviceIds, destinationRegion);
+    }
+
+    @Override
+    public void recordOperatorChange(long sentMicros) {
+        runOnGroups(group -> group.recordOperatorChange(sentMicros));
+    }
+
+    @Override
+    public void logAcknowledgedReadings() {
+        runOnGroups(DeviceGroup::logAcknowledgedReadings);
+    }
+
+    @Override
+    public EventTruth getEventTruth(String eventId) {
+        return queryGroups(group -> group.getEventTruth(eventId)).stream().reduce(EventTruth.NONE, EventTruth::plus);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        var terminations = groups.stream().map(group -> group.getLoop().stopThread());
+        try (Closer closer = Closer.create()) {
+            groups.forEach(closer::register);
+            joinResult(CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new)));
+            options.history().appendRecord(HistoryFile.SIMULATOR, createSimulatorRecord());
+        }
+    }
+
+    private SimulatorRecord createSimulatorRecord() {
+        var endLoad = SimulatorLoad.measureNow(
+                groups.stream().map(DeviceGroup::getDatagramCounts).reduce(DatagramCounts.ZERO, DatagramCounts::plus));
+        DatagramCounts datagrams = endLoad.datagrams().minus(startLoad.datagrams());
+        var lagMicros = new Histogram(2);
+        groups.forEach(group -> lagMicros.add(group.getLoop().takeLagMicros()));
+        return new SimulatorRecord(
+                endLoad.timeMicros(),
+                groups.stream()
+                        .mapToInt(group -> group.getProgress().runningCount())
+                        .sum(),
+                groups.size(),
+                (endLoad.timeMicros() - startLoad.timeMicros()) / 1e6,
+                endLoad.cpuTime().minus(startLoad.cpuTime()).toMillis() / 1e3,
+                lagMicros.getValueAtPercentile(50) / 1e3,
+                lagMicros.getValueAtPercentile(99) / 1e3,
+                lagMicros.getMaxValue() / 1e3,
+                datagrams.sentCount(),
+                datagrams.receivedCount(),
+                datagrams.dropCount(),
+                groups.stream().mapToInt(DeviceGroup::countComfortViolations).sum(),
+                options.population().getDefinition().behavior().timeFactor());
+    }
+
+    private FleetProgress getProgress() {
+        return queryGroups(DeviceGroup::getProgress).stream().reduce(new FleetProgress(0, 0, 0), FleetProgress::plus);
+    }
+
+    private BitSet findCurtailedDevices(String eventId) {
+        var curtailed = new BitSet();
+        queryGroups(group -> group.findCurtailedDevices(eventId)).forEach(curtailed::or);
+        return curtailed;
+    }
+
+    private long deriveStepSeed(int stepIndex) {
+        return RandomStream.deriveKey(options.population().getDefinition().seed(), stepIndex, "step");
+    }
+
+    private void runOnGroups(Consumer<DeviceGroup> action) {
+        queryGroups(group -> {
+            action.accept(group);
+            return true;
+        });
+    }
+
+    /** Runs {@code query} on every group's loop at once, and waits for all results. */
+    private <T> List<T> queryGroups(Function<DeviceGroup, T> query) {
+        List<CompletableFuture<T>> results = groups.stream()
+                .map(group -> group.getLoop().submitCall(() -> query.apply(group)))
+                .toList();
+        return results.stream().map(SimulatedFleet::joinResult).toList();
+    }
+
+    private static <T extends @Nullable Object> T joinResult(CompletableFuture<T> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        }
+    }
+
+    /** Cuts the devices into ranges of about equal size, between homes. */
+    private static List<int[]> partitionDevices(FleetOptions options, int[] devices) {
+        int threadCount = options.threadCount() > 0
+                ? options.threadCount()
+                : Math.clamp(
+                        devices.length / MIN_DEVICES_PER_THREAD,
+                        1,
+                        Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 8));
+        Population population = options.population();
+        List<int[]> partitions = new ArrayList<>();
+        int start = 0;
+        while (start < devices.length) {
+            int end = Math.min(devices.length, start + Math.ceilDiv(devices.length, threadCount));
+            while (end < devices.length && population.getHome(devices[end]) == population.getHome(devices[end - 1])) {
+                end++;
+            }
+            partitions.add(Arrays.copyOfRange(devices, start, end));
+            start = end;
+        }
+        return partitions;
+    }
+
+    private static void writeInitialHistory(FleetOptions options, BitSet shardDevices, int logNumber)
+            throws IOException {
+        Population population = options.population();
+        if (options.shard().index() == 0) {
+            try (var table = options.history().createDeviceTable()) {
+                IntStream.range(0, population.getDeviceCount())
+                        .mapToObj(population::toHistoryRow)
+                        .forEach(table::addRow);
+            }
+        }
+        long nowMicros = ReferenceClock.getMicros();
+        try (var log = options.history().createTable(HistoryTables.DEVICE_LOG, logNumber)) {
+            shardDevices.stream()
+                    .filter(population::isPermanentlyOffline)
+                    .mapToObj(Population::formatDeviceId)
+                    .forEach(id -> log.addRow(new DeviceLogRow(nowMicros, id, DeviceLogKind.LINK_DOWN, null, 0)));
+        }
+    }
+
+    private static DeviceGroup createGroup(FleetBlueprint blueprint, int groupNumber, int[] devices) {
+        try {
+            return new DeviceGroup(blueprint, groupNumber, devices);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.gridshed.simulator.fleet.link;
+
+import com.google.common.io.Closer;
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.NodeAddress;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The non-blocking UDP sockets that the devices of one event loop share. Not thread-safe.
+ *
+ * <p>Several sockets multiply the kernel's buffer limit, and spread the load over a server's receiving threads.
+ */
+public final class SharedSockets implements Closeable {
+    private static final int BUFFER_BYTES = 16 << 20;
+    private static final int MAX_DATAGRAMS_PER_POLL = 64;
+
+    private final List<DatagramChannel> channels = new ArrayList<>();
+    private final Map<SocketAddress, ServerPort> portsByAddress = new HashMap<>();
+    private final Map<NodeAddress, ServerPort> devicePorts = new HashMap<>();
+    private final Map<NodeAddress, ServerPort> backlogPorts = new HashMap<>();
+    private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(Coap.MAX_DATAGRAM_LENGTH);
+    private final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(Coap.MAX_DATAGRAM_LENGTH);
+    private final byte[] receiveArray = new byte[Coap.MAX_DATAGRAM_LENGTH];
+    private long sentCount;
+    private long receivedCount;
+    private long dropCount;
+
+    /** Receives datagrams from ports that some device has sent to. */
+    public interface Receiver {
+        /** {@code array} is valid only during the call. */
+        void receiveDatagram(ServerPort source, byte[] array, int length);
+    }
+
+    /** @param server any node; it selects the address family, and whether to bind to loopback alone */
+    public SharedSockets(int socketCount, NodeAddress server) throws IOException {
+        InetAddress serverAddress = InetAddress.getByName(server.host());
+        var family = serverAddress instanceof Inet4Address ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6;
+        var localAddress = serverAddress.isLoopbackAddress() ? new InetSocketAddress(serverAddress, 0) : null;
+        for (int index = 0; index < socketCount; index++) {
+            DatagramChannel channel = DatagramChannel.open(family);
+            channels.add(channel);
+            channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES)
+                    .setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES)
+                    .bind(localAddress)
+                    .configureBlocking(false);
+        }
+    }
+
+    public ServerPort resolvePort(NodeAddress node, MessageKind kind) {
+        Map<NodeAddress, ServerPort> ports = kind == MessageKind.BACKLOG_UPLOAD ? backlogPorts : devicePorts;
+        ServerPort port = ports.get(node);
+        if (port == null) {
+            try {
+                var address = new InetSocketAddress(InetAddress.getByName(node.host()), kind.selectUdpPort(node));
+                port = portsByAddress.computeIfAbsent(address, _ -> new ServerPort(portsByAddress.size() + 1, address));
+                ports.put(node, port);
+            } catch (UnknownHostException e) {
+                throw new UncheckedIOException("Cannot resolve node=" + node, e);
+            }
+        }
+        return port;
+    }
+
+    /** Sends from the socket that {@code deviceSlot} always uses. A datagram that the kernel refuses is lost. */
+    public void sendDatagram(int deviceSlot, ServerPort destination, byte[] datagram) {
+        sendBuffer.clear().put(datagram).flip();
+        try {
+            if (channels.get(deviceSlot % channels.size()).send(sendBuffer, destination.address()) > 0) {
+                sentCount++;
+                return;
+            }
+        } catch (IOException _) {
+            // For example, no route to a server that a fault has cut off.
+        }
+        dropCount++;
+    }
+
+    /** Receives a bounded number of datagrams from each socket, and returns whether more may be waiting. */
+    public boolean pollDatagrams(Receiver receiver) {
+        boolean hasMore = false;
+        try {
+            for (DatagramChannel channel : channels) {
+                hasMore |= pollChannel(channel, receiver);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return hasMore;
+    }
+
+    public DatagramCounts getCounts() {
+        return new DatagramCounts(sentCount, receivedCount, dropCount);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (Closer closer = Closer.create()) {
+            channels.forEach(closer::register);
+        }
+    }
+
+    private boolean pollChannel(DatagramChannel channel, Receiver receiver) throws IOException {
+        for (int count = 0; count < MAX_DATAGRAMS_PER_POLL; count++) {
+            SocketAddress address = channel.receive(receiveBuffer.clear());
+            if (address == null) {
+                return false;
+            }
+            ServerPort source = portsByAddress.get(address);
+            if (source != null) {
+                int length = receiveBuffer.position();
+                receiveBuffer.get(0, receiveArray, 0, length);
+                receivedCount++;
+                receiver.receiveDatagram(source, receiveArray, length);
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,175 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.session.FromNode;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.fleet.link.HomeLink;
+import io.gridshed.simulator.fleet.link.RouterMappings;
+import io.gridshed.simulator.fleet.link.ServerPort;
+import io.gridshed.simulator.fleet.link.SharedSockets;
+import io.gridshed.simulator.fleet.step.DeviceStep.Direction;
+import io.gridshed.simulator.fleet.step.DeviceStep.HoldMode;
+import io.gridshed.simulator.fleet.step.DeviceStep.ReleaseOrder;
+import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.fleet.timer.TaskWheel;
+import io.gridshed.simulator.history.LoggedCommand;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Carries datagrams between a group's devices and its sockets, through each home's router and link. */
+final class AccessNetwork {
+    /** Paces a release, so that it does not delay the group's other work by its whole length. */
+    private static final int RELEASE_INTERVAL_MICROS = 10;
+
+    private final EventLoop loop;
+    private final SharedSockets sockets;
+    private final RouterMappings mappings;
+    private final Map<String, MessageHold> holds = new LinkedHashMap<>();
+
+    AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount) {
+        this.loop = loop;
+        this.sockets = sockets;
+        mappings = new RouterMappings(deviceCount);
+    }
+
+    /** @param confirmed the command to log as confirmed if the datagram leaves the link */
+    void sendDatagram(
+            SimulatedDevice device,
+            NodeAddress node,
+            MessageKind kind,
+            ByteWriter datagram,
+            @Nullable LoggedCommand confirmed) {
+        ServerPort port = sockets.resolvePort(node, kind);
+        mappings.refreshMapping(device.slot, port.number(), loop.getNowMillis());
+        long sentMicros = device.link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
+        int copyCount = sentMicros == HomeLink.DROPPED ? 0 : device.link.drawUplinkCopyCount();
+        for (int copy = 0; copy < copyCount; copy++) {
+            startTransit(
+                    new ToServer(device, port, datagram.toByteArray(), confirmed), Direction.TO_SERVER, sentMicros);
+        }
+    }
+
+    void receiveDatagram(SimulatedDevice device, ServerPort source, byte[] array, int length) {
+        FromNode message = device.inspectDatagram(array, length);
+        if (message != null && device.isLinkUp()) {
+            for (int copy = device.link.drawDownlinkCopyCount(); copy > 0; copy--) {
+                startTransit(new ToDevice(device, source, message), Direction.TO_DEVICE, loop.getNowMicros());
+            }
+        }
+    }
+
+    void clearMappings(SimulatedDevice device) {
+        mappings.clearMappings(device.slot);
+    }
+
+    void addHold(String name, MessageHold hold) {
+        holds.put(name, hold);
+    }
+
+    /** Delivers the held messages with no further loss or delay. */
+    void releaseHold(String name, ReleaseOrder order, RandomGenerator random) {
+        MessageHold hold = holds.remove(name);
+        if (hold == null) {
+            throw new IllegalArgumentException("messages=" + name + " names no hold_messages step that is in effect");
+        }
+        long dueMicros = loop.getNowMicros();
+        for (TaskWheel.Task message : hold.sortMessages(order, random)) {
+            loop.scheduleTask(dueMicros, message);
+            dueMicros += RELEASE_INTERVAL_MICROS;
+        }
+    }
+
+    private void startTransit(Transit transit, Direction direction, long sentMicros) {
+        if (holds.isEmpty() || !offerToHolds(transit, direction)) {
+            loop.scheduleTask(sentMicros + transit.device.link.drawDelayMicros(), transit);
+        }
+    }
+
+    /** Gives a copy to each duplicating hold and to the first delaying one, and returns whether one delays it. */
+    private boolean offerToHolds(Transit transit, Direction direction) {
+        boolean isDelayed = false;
+        for (MessageHold hold : holds.values()) {
+            boolean isDelaying = hold.getMode() == HoldMode.DELAY;
+            if (!(isDelaying && isDelayed)
+                    && hold.capturesMessage(transit.device.slot, direction, loop.getNowMicros())) {
+                hold.addMessage(transit.createCopy());
+                isDelayed |= isDelaying;
+            }
+        }
+        return isDelayed;
+    }
+
+    /** A message in a link, which is lost if the link is down when it is due. */
+    private abstract class Transit extends TaskWheel.Task {
+        final SimulatedDevice device;
+
+        Transit(SimulatedDevice device) {
+            this.device = device;
+        }
+
+        @Override
+        protected final void run() {
+            if (device.isLinkUp()) {
+                loop.updateTime();
+                deliverMessage();
+            }
+        }
+
+        abstract void deliverMessage();
+
+        abstract Transit createCopy();
+    }
+
+    private final class ToServer extends Transit {
+        private final ServerPort destination;
+        private final byte[] datagram;
+        private final @Nullable LoggedCommand confirmed;
+
+        ToServer(SimulatedDevice device, ServerPort destination, byte[] datagram, @Nullable LoggedCommand confirmed) {
+            super(device);
+            this.destination = destination;
+            this.datagram = datagram;
+            this.confirmed = confirmed;
+        }
+
+        @Override
+        void deliverMessage() {
+            if (confirmed != null) {
+                device.recorder.logConfirmed(confirmed);
+            }
+            sockets.sendDatagram(device.slot, destination, datagram);
+        }
+
+        @Override
+        Transit createCopy() {
+            return new ToServer(device, destination, datagram, confirmed);
+        }
+    }
+
+    private final class ToDevice extends Transit {
+        private final ServerPort source;
+        private final FromNode message;
+
+        ToDevice(SimulatedDevice device, ServerPort source, FromNode message) {
+            super(device);
+            this.source = source;
+            this.message = message;
+        }
+
+        @Override
+        void deliverMessage() {
+            long earliestMillis = loop.getNowMillis() - device.link.getMappingTimeoutMillis();
+            if (mappings.hasMapping(device.slot, source.number(), earliestMillis)) {
+                device.receiveMessage(message);
+            }
+        }
+
+        @Override
+        Transit createCopy() {
+            return new ToDevice(device, source, message);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import com.google.common.io.Closer;
+import io.gridshed.agent.AgentRuntime;
+import io.gridshed.simulator.fleet.EventTruth;
+import io.gridshed.simulator.fleet.FleetProgress;
+import io.gridshed.simulator.fleet.link.DatagramCounts;
+import io.gridshed.simulator.fleet.link.HomeLink;
+import io.gridshed.simulator.fleet.link.HomeOutages;
+import io.gridshed.simulator.fleet.link.ServerPort;
+import io.gridshed.simulator.fleet.link.SharedSockets;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.readings.ReadingContext;
+import io.gridshed.simulator.fleet.settings.ClockSettings;
+import io.gridshed.simulator.fleet.settings.FleetDefinition;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.fleet.timer.DeadlineWheel;
+import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.fleet.truth.ShedLedgers;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.random.WeightedChoice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The devices of one event loop. Call it on that loop, or while the loop is not running. */
+public final class DeviceGroup implements EventLoop.Worker, Closeable {
+    private static final int DEVICES_PER_SOCKET = 32_768;
+    private static final int MIN_SOCKET_COUNT = 4;
+    private static final double OVERRIDE_APPLIANCE_HOURS = 8;
+    private static final int MAX_BOOTS_PER_TICK = 16;
+    private static final int MAX_BOOT_LAG_MILLIS = 20;
+
+    private final FleetBlueprint blueprint;
+    private final FleetDefinition definition;
+    private final EventLoop loop = new EventLoop();
+    private final int[] deviceNumbers;
+    private final SimulatedDevice[] devices;
+    /** The first slot of each home, followed by the device count. */
+    private final IntArrayList homeStartSlots = new IntArrayList();
+
+    private final SharedSockets sockets;
+    private final GroupContext context;
+    private final SharedSockets.Receiver receiver = this::receiveDatagram;
+    private final IntConsumer wakeupHandler = this::wakeUpDevice;
+    private @Nullable HomeOutages outages;
+    private int bootedCount;
+
+    /** @param deviceNumbers at least one device, ascending, with all running devices of each home */
+    public DeviceGroup(FleetBlueprint blueprint, int groupNumber, int[] deviceNumbers) throws IOException {
+        this.blueprint = blueprint;
+        this.deviceNumbers = deviceNumbers;
+        definition = blueprint.options().population().getDefinition();
+        var log = new GroupLog(blueprint.options().history(), groupNumber);
+        sockets = new SharedSockets(
+                Math.max(MIN_SOCKET_COUNT, deviceNumbers.length / DEVICES_PER_SOCKET),
+                blueprint
+                        .credentials()
+                        .getCredentials(deviceNumbers[0])
+                        .bootstrapNodes()
+                        .getNodes()
+                        .getFirst());
+        context = new GroupContext(
+                loop,
+                new DeadlineWheel(deviceNumbers.length, loop.getNextTick()),
+                // Session nonces must differ between runs against one cluster, so this stream is not seeded.
+                new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
+                new AccessNetwork(loop, sockets, deviceNumbers.length),
+                log,
+                new ReadingContext(
+                        blueprint.originMillis(),
+                        definition.telemetry().intervalSeconds(),
+                        blueprint.options().keepsAcknowledgedReadings(),
+                        log.acknowledgedReadings::addRow),
+                new ShedLedgers(),
+                new GroupContext.ReadinessCounts(),
+                (long) (OVERRIDE_APPLIANCE_HOURS
+                        * 3600e6
+                        / definition.behavior().timeFactor()));
+        devices = new SimulatedDevice[deviceNumbers.length];
+        createDevices();
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public boolean pollInput() {
+        return sockets.pollDatagrams(receiver);
+    }
+
+    @Override
+    public int runNextTick() {
+        if (bootedCount < devices.length) {
+            bootDevices();
+        }
+        if (outages != null) {
+            outages.runNextTick();
+        }
+        return context.wakeups().runNextTick(wakeupHandler);
+    }
+
+    @Override
+    public void flushOutput() {}
+
+    public FleetProgress getProgress() {
+        return new FleetProgress(
+                devices.length, context.readiness().connectedCount, context.readiness().historyUploadedCount);
+    }
+
+    public DatagramCounts getDatagramCounts() {
+        return sockets.getCounts();
+    }
+
+    public EventTruth getEventTruth(String eventId) {
+        return context.ledgers().getEventTruth(eventId);
+    }
+
+    public int countComfortViolations() {
+        return (int) Arrays.stream(devices)
+                .filter(device -> device.meter.getAppliance().hasViolatedComfort())
+                .count();
+    }
+
+    public void startOutages() {
+        NetworkSettings.Outages settings = definition.network().deviceOutages();
+        if (settings != null) {
+            int[] homes = new int[homeStartSlots.size() - 1];
+            Arrays.setAll(
+                    homes,
+                    home -> blueprint.options().population().getHome(deviceNumbers[homeStartSlots.getInt(home)]));
+            outages = new HomeOutages(definition.seed(), settings, homes, loop.getNextTick(), this::setOutage);
+        }
+    }
+
+    /** Returns the numbers of the devices that {@code eventId} curtails. */
+    public BitSet findCurtailedDevices(String eventId) {
+        var curtailed = new BitSet();
+        for (SimulatedDevice device : devices) {
+            if (device.meter.isCurtailedBy(eventId)) {
+                curtailed.set(deviceNumbers[device.slot]);
+            }
+        }
+        return curtailed;
+    }
+
+    /** Starts {@code step} on this group's share of {@code selection}. */
+    public void startStep(DeviceStep step, StepInstance instance, BitSet selection) {
+        var slots = new BitSet(devices.length);
+        for (int slot = 0; slot < devices.length; slot++) {
+            slots.set(slot, selection.get(deviceNumbers[slot]));
+        }
+        new GroupSteps(context, devices, deviceNumbers, instance).startStep(step, slots);
+    }
+
+    public void recordOperatorChange(long sentMicros) {
+        context.log().operatorChangeMicros = Math.max(context.log().operatorChangeMicros, sentMicros);
+    }
+
+    public void logAcknowledgedReadings() {
+        for (SimulatedDevice device : devices) {
+            device.readings.logAcknowledgedReadings();
+        }
+    }
+
+    /** Completes the history. The loop must have stopped. */
+    @Override
+    public void close() throws IOException {
+        try (Closer closer = Closer.create()) {
+            closer.register(sockets);
+            closer.register(context.log());
+            for (SimulatedDevice device : devices) {
+                device.finishHistory();
+            }
+            context.ledgers()
+                    .toRecords()
+                    .forEach(record -> blueprint.options().history().appendRecord(HistoryFile.TRUTH, record));
+        }
+    }
+
+    private void createDevices() {
+        Population population = blueprint.options().population();
+        long seed = definition.seed();
+        var linkClasses = new WeightedChoice<>(definition.network().deviceLinks(), NetworkSettings.LinkClass::fraction);
+        var offsetClasses =
+                new WeightedChoice<>(definition.clocks().deviceOffsets(), ClockSettings.OffsetClass::fraction);
+        int historyCount =
+                context.readings().countIntervals(definition.telemetry().historyHours());
+        for (int slot = 0; slot < devices.length; slot++) {
+            int device = deviceNumbers[slot];
+            int home = population.getHome(device);
+            HomeLink link;
+            if (slot > 0 && home == population.getHome(deviceNumbers[slot - 1])) {
+                link = devices[slot - 1].link;
+            } else {
+                homeStartSlots.add(slot);
+                var linkClass = linkClasses.chooseItem(RandomStream.drawUniform(seed, home, "link_class"));
+                link = new HomeLink(seed, home, definition.network(), linkClass);
+            }
+            devices[slot] = new SimulatedDevice(
+                    context,
+                    slot,
+                    blueprint.credentials().getCredentials(device),
+                    population.getRegion(device),
+                    blueprint.appliances().createAppliance(device, population.getType(device)),
+                    DeviceClock.drawClock(seed, device, definition.clocks(), offsetClasses, blueprint.originMillis()),
+                    link);
+            devices[slot].readings.addHistory(historyCount);
+        }
+        homeStartSlots.add(devices.length);
+    }
+
+    /**
+     * Boots as fast as the servers complete handshakes, within a window. A slow trickle continues regardless, so that
+     * the devices of an unreachable region do not hold up all others.
+     */
+    private void bootDevices() {
+        if (loop.isLagging(MAX_BOOT_LAG_MILLIS)) {
+            return;
+        }
+        int windowSize = Math.clamp(devices.length / 40, 500, 8000);
+        int freeCount = windowSize - (bootedCount - context.readiness().connectedCount);
+        int minimumCount = loop.getNextTick() % 8 == 0 ? 1 : 0;
+        int endSlot = Math.min(devices.length, bootedCount + Math.clamp(freeCount, minimumCount, MAX_BOOTS_PER_TICK));
+        while (bootedCount < endSlot) {
+            devices[bootedCount++].startDevice();
+        }
+    }
+
+    private void receiveDatagram(ServerPort source, byte[] array, int length) {
+        long slot = context.agents().readConnectionId(array, 0, length);
+        if (slot >= 0 && slot < devices.length) {
+            loop.updateTime();
+            context.network().receiveDatagram(devices[(int) slot], source, array, length);
+        }
+    }
+
+    private void wakeUpDevice(int slot) {
+        loop.updateTime();
+        devices[slot].wakeUp();
+    }
+
+    private void setOutage(int homeSlot, boolean isDown) {
+        for (int slot = homeStartSlots.getInt(homeSlot); slot < homeStartSlots.getInt(homeSlot + 1); slot++) {
+            devices[slot].setOutage(isDown);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.DurableState;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.simulator.appliance.Appliance;
+import io.gridshed.simulator.fleet.readings.DeviceReadings;
+import io.gridshed.simulator.fleet.readings.ReadingContext;
+import io.gridshed.simulator.fleet.truth.MeteredAppliance;
+import io.gridshed.simulator.fleet.truth.ShedLedger;
+
+/** The part of a device that survives a reboot: appliance, meter, clock and storage, as its agent sees them. */
+abstract class DeviceHardware implements DevicePlatform {
+    private static final int JOULES_PER_WATT_HOUR = 3600;
+
+    final GroupContext context;
+    final DeviceClock clock;
+    final MeteredAppliance meter;
+    final DeviceReadings readings;
+    final DeviceRecorder recorder;
+    private final String region;
+    private DurableState durableState = DurableState.FACTORY_NEW;
+    private boolean hasConnected;
+    private boolean hasUploadedHistory;
+
+    DeviceHardware(GroupContext context, String deviceId, String region, Appliance appliance, DeviceClock clock) {
+        this.context = context;
+        this.clock = clock;
+        this.region = region;
+        meter = new MeteredAppliance(appliance);
+        readings = new DeviceReadings(context.readings(), deviceId, appliance);
+        recorder = new DeviceRecorder(context.log(), context.loop(), deviceId);
+    }
+
+    /**
+     * Buffers the readings of the intervals that ended between the origin and the first boot.
+     *
+     * @return the meter's total in joules at {@code readings.getRecordedUntilMillis()}
+     */
+    final long meterElapsedIntervals() {
+        ReadingContext grid = context.readings();
+        long startWattHours = 0;
+        for (int interval = 0; interval < grid.toInterval(context.loop().getNowMillis()); interval++) {
+            meter.advanceTo(grid.toStartMillis(interval + 1));
+            long endWattHours = Math.round(meter.getAppliance().getEnergyWattHours());
+            readings.appendReading(new Reading(
+                    grid.toStartMillis(interval), (int) (endWattHours - startWattHours), 0, SequenceNumber.ZERO));
+            startWattHours = endWattHours;
+        }
+        return startWattHours * JOULES_PER_WATT_HOUR;
+    }
+
+    final long getDeviceMillis() {
+        return clock.toDeviceMillis(context.loop().getNowMicros());
+    }
+
+    @Override
+    public final void startCurtailment(long nowMillis, DesiredState state) {
+        advanceAppliance();
+        meter.startCurtailment(state, openLedger(state));
+        recorder.logCurtailmentStarted(state);
+    }
+
+    @Override
+    public final void endCurtailment(long nowMillis) {
+        advanceAppliance();
+        meter.endCurtailment();
+        recorder.logCurtailmentEnded();
+    }
+
+    @Override
+    public final long readEnergyJoules(long timeMillis) {
+        meter.advanceTo(clock.toReferenceMicros(timeMillis) / 1000);
+        return Math.round(meter.getAppliance().getEnergyWattHours() * JOULES_PER_WATT_HOUR);
+    }
+
+    @Override
+    public final int readPowerWatts(long nowMillis) {
+        advanceAppliance();
+        return (int) Math.round(meter.getAppliance().getPowerWatts());
+    }
+
+    @Override
+    public final DurableState loadState() {
+        return durableState;
+    }
+
+    @Override
+    public final void storeState(DurableState state) {
+        durableState = state;
+    }
+
+    @Override
+    public final long getRecordedUntilMillis() {
+        return readings.getRecordedUntilMillis();
+    }
+
+    @Override
+    public final void appendReading(Reading reading) {
+        readings.appendReading(reading);
+    }
+
+    @Override
+    public final int getBufferedReadingCount() {
+        return readings.getUploadCount();
+    }
+
+    @Override
+    public final ReadingChunk peekReadings(int maxReadingCount) {
+        return readings.peekReadings(maxReadingCount);
+    }
+
+    @Override
+    public final void removeReadings(long firstIntervalStartMillis, int readingCount) {
+        recorder.recordAcknowledgedReadings(readings.removeReadings(
+                firstIntervalStartMillis, readingCount, context.loop().getNowMicros()));
+        countUploadedHistory();
+    }
+
+    @Override
+    public final void onStateApplied(long nowMillis, DesiredState state) {
+        if (recorder.logApplied(state) && state.isCurtailment()) {
+            openLedger(state).incrementAddedCount();
+        }
+    }
+
+    @Override
+    public final void onSyncCompleted(long nowMillis) {
+        recorder.recordCompletedSync();
+        if (!hasConnected) {
+            hasConnected = true;
+            context.readiness().connectedCount++;
+            countUploadedHistory();
+        }
+    }
+
+    /** Advances the appliance to the present. The agent must have metered the intervals that have ended. */
+    final void advanceAppliance() {
+        meter.advanceTo(context.loop().getNowMillis());
+    }
+
+    private ShedLedger openLedger(DesiredState state) {
+        return context.ledgers()
+                .openLedger(state.eventId(), region, context.loop().getNowMillis());
+    }
+
+    private void countUploadedHistory() {
+        if (!hasUploadedHistory && !readings.hasPendingHistory()) {
+            hasUploadedHistory = true;
+            context.readiness().historyUploadedCount++;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import io.gridshed.agent.AgentRuntime;
+import io.gridshed.simulator.fleet.readings.ReadingContext;
+import io.gridshed.simulator.fleet.timer.DeadlineWheel;
+import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.fleet.truth.ShedLedgers;
+
+/**
+ * What the devices of one group share.
+ *
+ * @param wakeups one timer per device slot
+ * @param overrideMicros how long a resident who overrides a curtailment stays opted out
+ */
+record GroupContext(
+        EventLoop loop,
+        DeadlineWheel wakeups,
+        AgentRuntime agents,
+        AccessNetwork network,
+        GroupLog log,
+        ReadingContext readings,
+        ShedLedgers ledgers,
+        ReadinessCounts readiness,
+        long overrideMicros) {
+
+    /** How many devices have passed each stage of their start. */
+    static final class ReadinessCounts {
+        int connectedCount;
+        int historyUploadedCount;
+    }
+}

@@ -1,0 +1,34 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import com.google.common.io.Closer;
+import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReconnectRow;
+import io.gridshed.simulator.history.TableWriter;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** The history files of one device group. */
+final class GroupLog implements Closeable {
+    final TableWriter<DeviceLogRow> deviceLog;
+    final TableWriter<AcknowledgedReadingsRow> acknowledgedReadings;
+    final TableWriter<ReconnectRow> reconnects;
+    final LoggedStateCache states = new LoggedStateCache();
+    /** When the latest cancel, amend or exemption was sent. */
+    long operatorChangeMicros;
+
+    private final Closer closer = Closer.create();
+
+    GroupLog(HistoryWriter history, int fileNumber) throws IOException {
+        deviceLog = closer.register(history.createTable(HistoryTables.DEVICE_LOG, fileNumber));
+        acknowledgedReadings = closer.register(history.createTable(HistoryTables.ACKNOWLEDGED_READINGS, fileNumber));
+        reconnects = closer.register(history.createTable(HistoryTables.RECONNECTS, fileNumber));
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}

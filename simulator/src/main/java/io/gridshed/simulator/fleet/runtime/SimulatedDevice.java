@@ -1,0 +1,216 @@
+package io.gridshed.simulator.fleet.runtime;
+
+import io.gridshed.agent.DeviceAgent;
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.FromNode;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.appliance.Appliance;
+import io.gridshed.simulator.fleet.link.HomeLink;
+import io.gridshed.simulator.fleet.step.DeviceStep.DisconnectMode;
+import io.gridshed.simulator.fleet.timer.DeadlineWheel;
+import io.gridshed.simulator.history.DeviceLogKind;
+import org.jspecify.annotations.Nullable;
+
+/** One device: runs the production agent on its hardware, and controls its power and its link. */
+final class SimulatedDevice extends DeviceHardware {
+    /** The longest time over which the truth averages a device's shed. */
+    private static final long MAX_TRUTH_STEP_MILLIS = 30_000;
+
+    /** The index within the group, which is also the agent's connection ID. */
+    final int slot;
+
+    final HomeLink link;
+    private final DeviceCredentials credentials;
+    private @Nullable DeviceAgent agent;
+    private boolean hasBooted;
+    private int powerCutCount;
+    private boolean isDisconnected;
+    private boolean isInOutage;
+    private boolean isLinkUp = true;
+
+    SimulatedDevice(
+            GroupContext context,
+            int slot,
+            DeviceCredentials credentials,
+            String region,
+            Appliance appliance,
+            DeviceClock clock,
+            HomeLink link) {
+        super(context, credentials.deviceId(), region, appliance, clock);
+        this.slot = slot;
+        this.credentials = credentials;
+        this.link = link;
+    }
+
+    boolean isLinkUp() {
+        return isLinkUp;
+    }
+
+    /** Boots for the first time, as a device that has been metering since the origin. */
+    void startDevice() {
+        if (!hasBooted && powerCutCount == 0) {
+            long startJoules = meterElapsedIntervals();
+            createAgent().resumeInterval(getRecordedUntilMillis(), startJoules);
+            wakeUp();
+        }
+    }
+
+    void wakeUp() {
+        if (agent != null) {
+            agent.advanceTime(getDeviceMillis());
+        }
+        finishAgentCall();
+    }
+
+    /** Decodes a datagram that enters the link, and logs the command in it. Returns null if the agent would drop it. */
+    @Nullable
+    FromNode inspectDatagram(byte[] array, int length) {
+        if (agent == null) {
+            return null;
+        }
+        FromNode message = agent.decodeDatagram(array, 0, length);
+        if (message instanceof FromNode.Push push) {
+            recorder.logTransmitted(push.command().state(), 0);
+        } else if (message instanceof FromNode.SyncResponse response
+                && response.reply() instanceof SyncReply.Current reply
+                && !recorder.isRepeatedReply(reply.command().state())) {
+            long sentMillis = agent.findRequestSentMillis(response);
+            recorder.logTransmitted(
+                    reply.command().state(),
+                    sentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(sentMillis));
+        }
+        return message;
+    }
+
+    void receiveMessage(FromNode message) {
+        if (agent != null) {
+            agent.receiveMessage(message, getDeviceMillis());
+            finishAgentCall();
+        }
+    }
+
+    @Override
+    public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
+        if (isLinkUp) {
+            context.network()
+                    .sendDatagram(
+                            this,
+                            node,
+                            kind,
+                            datagram,
+                            kind.confirmsAppliedState() ? recorder.getCommandToConfirm() : null);
+        }
+    }
+
+    /** The agent is told neither of the start nor of the end of an outage. */
+    void setOutage(boolean isDown) {
+        isInOutage = isDown;
+        updateLinkState();
+    }
+
+    void disconnectLink(DisconnectMode mode) {
+        isDisconnected = true;
+        updateLinkState();
+        if (mode == DisconnectMode.RESET) {
+            context.network().clearMappings(this);
+            if (agent != null) {
+                agent.notifyLinkDown(getDeviceMillis());
+                finishAgentCall();
+            }
+        }
+    }
+
+    /** @param stepMicros when the timeline step ran */
+    void reconnectLink(long stepMicros) {
+        if (!isDisconnected) {
+            return;
+        }
+        wakeUp(); // Meters the intervals that ended while the device was disconnected.
+        isDisconnected = false;
+        updateLinkState();
+        recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
+        if (agent != null) {
+            agent.notifyLinkUp(getDeviceMillis());
+            finishAgentCall();
+        }
+    }
+
+    /** Loses all that the agent has not stored durably, and boots again after {@code downtimeMicros}. */
+    void rebootDevice(DisconnectMode mode, long downtimeMicros) {
+        wakeUp();
+        agent = null;
+        endCurtailment(getDeviceMillis());
+        recorder.logEvent(DeviceLogKind.REBOOTED);
+        if (mode == DisconnectMode.RESET) {
+            context.network().clearMappings(this);
+        }
+        powerCutCount++;
+        updateLinkState();
+        context.loop().scheduleAction(downtimeMicros, () -> {
+            if (--powerCutCount == 0) {
+                updateLinkState();
+                createAgent();
+                wakeUp();
+            }
+        });
+    }
+
+    /** Opts out at the device, for {@code durationMicros}, or for ever if that is 0. */
+    void optOut(long durationMicros) {
+        if (setOptedOut(true) && durationMicros > 0) {
+            context.loop().scheduleAction(durationMicros, () -> setOptedOut(false));
+        }
+    }
+
+    /** Credits the shed up to now, and writes the rows that are still open. */
+    void finishHistory() {
+        advanceAppliance();
+        readings.logAcknowledgedReadings();
+        recorder.finishReconnect();
+    }
+
+    /** Returns whether the setting changed. A device without power takes no input. */
+    private boolean setOptedOut(boolean isOptedOut) {
+        if (agent == null || loadState().isOptedOut() == isOptedOut) {
+            return false;
+        }
+        agent.setOptedOut(isOptedOut, getDeviceMillis());
+        recorder.logEvent(isOptedOut ? DeviceLogKind.OPTED_OUT : DeviceLogKind.OPTED_IN);
+        finishAgentCall();
+        return true;
+    }
+
+    private DeviceAgent createAgent() {
+        hasBooted = true;
+        agent = new DeviceAgent(context.agents(), credentials, slot, this, getDeviceMillis());
+        return agent;
+    }
+
+    /** Keeps the truth current, turns a resident's override into an opt-out, and schedules the next wake-up. */
+    private void finishAgentCall() {
+        long deadlineTick = DeadlineWheel.NO_DEADLINE;
+        if (meter.wasEverCurtailed()) {
+            advanceAppliance();
+            if (meter.getAppliance().isOverridden()) {
+                optOut(context.overrideMicros());
+            }
+            deadlineTick = context.loop().getNowMillis() + MAX_TRUTH_STEP_MILLIS;
+        }
+        long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
+        if (deadlineMillis != Long.MAX_VALUE) {
+            deadlineTick = Math.min(deadlineTick, Math.ceilDiv(clock.toReferenceMicros(deadlineMillis), 1000));
+        }
+        context.wakeups().setDeadline(slot, deadlineTick);
+    }
+
+    private void updateLinkState() {
+        boolean isUp = !isDisconnected && !isInOutage && powerCutCount == 0;
+        if (isUp != isLinkUp) {
+            isLinkUp = isUp;
+            recorder.logEvent(isUp ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN);
+        }
+    }
+}

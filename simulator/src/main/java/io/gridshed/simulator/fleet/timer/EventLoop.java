@@ -1,0 +1,150 @@
+package io.gridshed.simulator.fleet.timer;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.simulator.history.ReferenceClock;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A thread that polls for input and runs timers, once per tick. A tick is one millisecond of the reference clock.
+ *
+ * <p>It never waits on a socket. A sender therefore pays for no wake-up, and the work of a tick is one batch.
+ */
+public final class EventLoop {
+    private static final int MAX_QUEUED_CALL_COUNT = 1024;
+    /** While timers are behind, input is still polled this often, so that socket buffers do not overflow. */
+    private static final long MAX_POLL_INTERVAL_MICROS = 2000;
+
+    private final BlockingQueue<Runnable> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final Histogram lagMicros = new Histogram(2);
+    private final TaskWheel tasks;
+    private long nowMicros = ReferenceClock.getMicros();
+    private long nextTick = nowMicros / 1000;
+    private volatile boolean isStopping;
+
+    /** The work of a loop besides its tasks. */
+    public interface Worker {
+        /** Handles a bounded amount of input, and returns whether more is waiting. */
+        boolean pollInput();
+
+        /** Runs the timers of the next tick, and returns their number. */
+        int runNextTick();
+
+        /** Sends what the preceding calls have queued. */
+        void flushOutput();
+    }
+
+    public EventLoop() {
+        tasks = new TaskWheel(nextTick);
+    }
+
+    public void startThread(String name, Worker worker) {
+        Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                while (!isStopping) {
+                    runIteration(worker);
+                }
+                termination.complete(null);
+            } catch (RuntimeException | Error e) {
+                termination.completeExceptionally(e);
+            }
+        });
+    }
+
+    /** Runs {@code call} on the loop. The result fails if the call or the loop does. Thread-safe. */
+    public <T> CompletableFuture<T> submitCall(Callable<T> call) {
+        var result = new CompletableFuture<T>();
+        if (!termination.isDone()) {
+            Uninterruptibles.putUninterruptibly(calls, () -> {
+                try {
+                    result.complete(call.call());
+                } catch (Exception e) {
+                    result.completeExceptionally(e);
+                }
+            });
+        }
+        return result.applyToEither(
+                termination.thenApply(_ -> {
+                    throw new IllegalStateException("The fleet is closed");
+                }),
+                value -> value);
+    }
+
+    /** Ends the thread. The result fails if the loop had failed. Thread-safe. */
+    public CompletableFuture<Void> stopThread() {
+        isStopping = true;
+        return termination;
+    }
+
+    /** Reads the clock. Call it before each unit of work, whose events then share one time. */
+    public void updateTime() {
+        nowMicros = ReferenceClock.getMicros();
+    }
+
+    public long getNowMicros() {
+        return nowMicros;
+    }
+
+    public long getNowMillis() {
+        return nowMicros / 1000;
+    }
+
+    /** Returns the tick that a {@link DeadlineWheel} of this loop's worker starts from. */
+    public long getNextTick() {
+        return nextTick;
+    }
+
+    /** Schedules {@code task} at the tick nearest to {@code dueMicros}. */
+    public void scheduleTask(long dueMicros, TaskWheel.Task task) {
+        tasks.scheduleTask((dueMicros + 500) / 1000, task);
+    }
+
+    public void scheduleAction(long delayMicros, Runnable action) {
+        scheduleTask(nowMicros + delayMicros, new TaskWheel.Task() {
+            @Override
+            protected void run() {
+                updateTime();
+                action.run();
+            }
+        });
+    }
+
+    /** Returns whether timers are more than {@code millis} behind. */
+    public boolean isLagging(int millis) {
+        return getNowMillis() - nextTick > millis;
+    }
+
+    /** Returns the lag of every task and timer since the previous call. */
+    public Histogram takeLagMicros() {
+        Histogram copy = lagMicros.copy();
+        lagMicros.reset();
+        return copy;
+    }
+
+    private void runIteration(Worker worker) {
+        for (Runnable call = calls.poll(); call != null; call = calls.poll()) {
+            updateTime();
+            call.run();
+        }
+        boolean hasMoreInput = worker.pollInput();
+        updateTime();
+        long pollDeadlineMicros = nowMicros + MAX_POLL_INTERVAL_MICROS;
+        while (nextTick * 1000 <= nowMicros && nowMicros < pollDeadlineMicros) {
+            long dueMicros = nextTick++ * 1000;
+            int runCount = tasks.runNextTick() + worker.runNextTick();
+            updateTime();
+            if (runCount > 0) {
+                lagMicros.recordValueWithCount(nowMicros - dueMicros, runCount);
+            }
+        }
+        worker.flushOutput();
+        if (!hasMoreInput) {
+            LockSupport.parkNanos((nextTick * 1000 - ReferenceClock.getMicros()) * 1000);
+        }
+    }
+}

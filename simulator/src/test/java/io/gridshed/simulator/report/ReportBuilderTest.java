@@ -1,0 +1,199 @@
+package io.gridshed.simulator.report;
+
+import static io.gridshed.simulator.history.DeviceLogKind.APPLIED;
+import static io.gridshed.simulator.history.DeviceLogKind.CONFIRMED;
+import static io.gridshed.simulator.history.DeviceLogKind.CURTAILMENT_STARTED;
+import static io.gridshed.simulator.history.DeviceLogKind.LINK_DOWN;
+import static io.gridshed.simulator.history.DeviceLogKind.LINK_UP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.simulator.fleet.FleetFixtures;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.DeviceRow;
+import io.gridshed.simulator.history.EventStatusRecord;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.LoggedCommand;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.ReconnectRow;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.ResultRowRecord;
+import io.gridshed.simulator.history.RoundRecord;
+import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.TableWriter;
+import io.gridshed.simulator.history.TruthRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportBuilderTest {
+    /** 20 s after a boundary of the 60 s interval grid. */
+    private static final long START_SECONDS = 6020;
+
+    @TempDir
+    Path directory;
+
+    private HistoryWriter history;
+    private TableWriter<DeviceLogRow> log;
+
+    @BeforeEach
+    void startHistory() throws IOException {
+        history = HistoryWriter.create(directory);
+        log = history.createTable(HistoryTables.DEVICE_LOG, 0);
+        history.appendRecord(HistoryFile.RUN, new RunRecord(1, "test", 1, 200, toMicros(0), 400, 60));
+        try (var devices = history.createDeviceTable()) {
+            listIds(0, 200).forEach(id -> devices.addRow(new DeviceRow(id, "north", "f", "battery", false, false)));
+        }
+    }
+
+    @Test
+    void measuresReachFromTheFirstAttemptOverOnlineDevicesOfTheFirstRound() throws IOException {
+        addRequest("a", "submit_event", 30, "unknown", "");
+        addRequest("a", "submit_event", 31, "acknowledged", "");
+        addRound("north", 1, 10, listIds(0, 90), List.of());
+        addRound("south", 1, 10, listIds(90, 102), List.of());
+        addRound("north", 1, 20, listIds(150, 200), List.of());
+        listIds(0, 90).forEach(id -> addRow(32, id, CONFIRMED, 10, true));
+        listIds(90, 98).forEach(id -> addRow(35, id, CONFIRMED, 10, true));
+        addRow(33, "d98", CONFIRMED, 9, false); // An older state confirms nothing.
+        addRow(100, "d98", CONFIRMED, 11, true);
+        addLinkRow(89, "d100", LINK_DOWN);
+        addLinkRow(10, "d101", LINK_DOWN);
+        addLinkRow(40, "d101", LINK_UP);
+
+        Report report = buildReport();
+
+        assertThat(report.steps()).singleElement().satisfies(step -> {
+            assertThat(step.outcome()).isEqualTo(OperatorRecord.Outcome.ACKNOWLEDGED);
+            assertThat(step.selectedCount()).isEqualTo(102);
+            assertThat(step.onlineCount()).isEqualTo(100);
+            assertThat(step.reachP50Seconds()).isEqualTo(2);
+            assertThat(step.reachP95Seconds()).isEqualTo(5);
+            assertThat(step.reachP99Seconds()).isEqualTo(70);
+            assertThat(step.worstRegion()).isEqualTo("south");
+            assertThat(step.worstRegionReachP95Seconds()).isInfinite();
+            assertThat(step.confirmedFractionAt60Seconds()).isEqualTo(98 / 102.0);
+        });
+        JsonNode json = Mappers.JSON.readTree(Mappers.JSON.writeValueAsString(report));
+        assertThat(json.at("/steps/0/at_s").toString()).isEqualTo("30");
+        assertThat(json.at("/steps/0/worst_region_reach_p95_s").asText()).isEqualTo("Infinity");
+        assertThat(json.at("/backlog/drain_s").isNumber()).isTrue();
+    }
+
+    @Test
+    void selectsTheChangesOfAnAmendAndTheStillAssignedDevicesOfACancel() throws IOException {
+        addRequest("a", "submit_event", 10, "acknowledged", "event_revision: 1");
+        addRequest("b", "amend_event", 20, "acknowledged", "event_revision: 2");
+        addRequest("c", "cancel_event", 100, "acknowledged", "");
+        addRequest("d", "amend_event", 200, "refused", "");
+        addRound("north", 1, 10, listIds(0, 5), List.of());
+        addRound("north", 2, 20, listIds(5, 6), listIds(0, 1));
+        addRow(50, "d1", CONFIRMED, 25, false); // Released by an opt-out.
+        addRow(101, "d2", CONFIRMED, 30, false);
+        addRow(101, "d3", CONFIRMED, 26, true); // A renewal is not the cancel.
+        addRow(104, "d3", CONFIRMED, 30, false);
+        addLinkRow(90, "d4", LINK_DOWN);
+        addRow(21, "d5", APPLIED, 20, true);
+        addRow(22, "d199", APPLIED, 20, true); // No recorded round added it.
+
+        List<Report.Step> steps = buildReport().steps();
+
+        assertThat(steps).extracting(Report.Step::selectedCount).containsExactly(5, 2, 4, 0);
+        assertThat(steps.get(2).onlineCount()).isEqualTo(3);
+        assertThat(steps.get(2).reachP50Seconds()).isEqualTo(4);
+        assertThat(steps.get(2).notReleasedCount()).isEqualTo(2);
+    }
+
+    @Test
+    void sumsTruthOverTheWindowRoundedOutwardAndOverEachWholeMinute() throws IOException {
+        addRequest("a", "submit_event", 50, "acknowledged", "target_mw: 2");
+        addRequest("b", "amend_event", 135, "acknowledged", "target_mw: 6");
+        addRequest("c", "cancel_event", 200, "acknowledged", "");
+        addRound("north", 1, 10, listIds(0, 3), List.of());
+        addRow(51, "d0", CURTAILMENT_STARTED, 10, true);
+        addRow(52, "d1", CURTAILMENT_STARTED, 10, true);
+        addRow(90, "d1", CURTAILMENT_STARTED, 12, true);
+        double[] wattHours = new double[400];
+        Arrays.fill(wattHours, 500);
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "north", START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "south", START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E2", "south", START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(70), "E1", 3));
+        history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(110), "E1", 4));
+        history.appendRecord(
+                HistoryFile.RESULTS,
+                new ResultRecord(toMicros(300), toMicros(307), "E1", null, 1, "h", null, 175, NullNode.instance));
+        history.appendRecord(HistoryFile.RESULT_ROWS, new ResultRowRecord("E1", "north", 1, "d2", 1.0, 1L, 1));
+
+        Report.Event event = buildReport().events().getFirst();
+
+        // The grid's boundaries around 50 s and 200 s are at 40 s and 220 s.
+        assertThat(event.trueShedKilowattHours()).isCloseTo(180, within(1e-9));
+        assertThat(event.minutes())
+                .containsExactly(new Report.Minute(60, 2, 3.6, 3.5), new Report.Minute(120, 5, 3.6, null));
+        assertThat(event.verifiedShedKilowattHours()).isEqualTo(175);
+        assertThat(event.resultsLatencySeconds()).isEqualTo(7);
+        assertThat(event.commandedWithoutResultRowCount()).isEqualTo(2);
+        assertThat(event.deviceCountByStartCount()).isEqualTo(Map.of(1, 1, 2, 1));
+    }
+
+    @Test
+    void measuresTheSlowestBacklogWithoutDevicesThatLostTheirLinkAgain() throws IOException {
+        try (var reconnects = history.createTable(HistoryTables.RECONNECTS, 0)) {
+            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, toMicros(65)));
+            reconnects.addRow(new ReconnectRow("d1", 1, toMicros(90), toMicros(92), 500, toMicros(95)));
+            reconnects.addRow(new ReconnectRow("d2", 1, toMicros(70), toMicros(71), 500, 0));
+            reconnects.addRow(new ReconnectRow("d3", 2, toMicros(200), toMicros(201), 500, toMicros(210)));
+        }
+        addLinkRow(72, "d2", LINK_DOWN);
+
+        assertThat(buildReport().backlog()).isEqualTo(new Report.Backlog(1500, 35, 2, 4, 1));
+    }
+
+    private Report buildReport() throws IOException {
+        log.close();
+        history.close();
+        return ReportBuilder.buildReport(new HistoryReader(directory), 0);
+    }
+
+    private void addRequest(String requestId, String action, int atSeconds, String outcome, String otherKeys) {
+        String yaml = "{request_id: %s, action: %s, event_id: E1, sent_us: %d, received_us: %d, outcome: %s, %s}"
+                .formatted(requestId, action, toMicros(atSeconds), toMicros(atSeconds + 1), outcome, otherKeys);
+        history.appendRecord(HistoryFile.OPERATOR, FleetFixtures.parseYaml(yaml, OperatorRecord.class));
+    }
+
+    private void addRound(String region, int revision, int index, List<String> addedIds, List<String> releasedIds) {
+        history.appendRecord(
+                HistoryFile.ROUNDS, new RoundRecord("E1", region, index, revision, 1, index, 0, addedIds, releasedIds));
+    }
+
+    private void addRow(int atSeconds, String deviceId, DeviceLogKind kind, int index, boolean isCurtailment) {
+        var command = new LoggedCommand(1, index, "E1", isCurtailment, 0, "hash");
+        log.addRow(new DeviceLogRow(toMicros(atSeconds), deviceId, kind, command, 0));
+    }
+
+    private void addLinkRow(int atSeconds, String deviceId, DeviceLogKind kind) {
+        log.addRow(new DeviceLogRow(toMicros(atSeconds), deviceId, kind, null, 0));
+    }
+
+    private static List<String> listIds(int start, int end) {
+        return IntStream.range(start, end).mapToObj(number -> "d" + number).toList();
+    }
+
+    private static long toMicros(int atSeconds) {
+        return (START_SECONDS + atSeconds) * 1_000_000;
+    }
+}
