@@ -1,7 +1,8 @@
 package io.gridshed.api.results;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.api.operator.Checks.checkInput;
 
+import com.google.common.base.CharMatcher;
 import io.gridshed.api.auth.Principal;
 import io.gridshed.api.results.proto.VersionRequest;
 import io.gridshed.core.verification.BaselineMethod;
@@ -20,10 +21,11 @@ public record ResultRequest(
 
     public ResultRequest {
         method = method == null ? null : BaselineMethod.parseName(method).toString();
-        checkArgument(
-                reason == null || reason.length() <= MAX_REASON_LENGTH,
-                "reason exceeds %s characters",
-                MAX_REASON_LENGTH);
+        checkInput(
+                reason == null
+                        || (reason.length() <= MAX_REASON_LENGTH
+                                && CharMatcher.javaIsoControl().matchesNoneOf(reason)),
+                "reason must be one line of at most " + MAX_REASON_LENGTH + " characters");
     }
 
     public VersionRequest toProto(String eventId, Principal principal) {

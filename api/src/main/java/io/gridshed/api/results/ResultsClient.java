@@ -82,9 +82,19 @@ public final class ResultsClient {
     public void forEachTreatedRow(ResultVersion version, BiConsumer<String, ResultRow> action) {
         for (PublishedManifest<RegionalManifest> regional : version.regions()) {
             RegionalManifest manifest = regional.manifest();
-            streamPages(manifest, page -> readTreatedRows(manifest, page))
-                    .forEach(rows -> rows.forEach(row -> action.accept(manifest.region(), row)));
+            streamRows(manifest, true).forEach(rows -> rows.forEach(row -> action.accept(manifest.region(), row)));
         }
+    }
+
+    /** Streams every page of rows. */
+    public Stream<List<ResultRow>> streamRows(RegionalManifest manifest, boolean isTreatedOnly) {
+        return streamPages(
+                manifest,
+                page -> client.send(
+                                createPageRequest(RegionalResultRoutes.ROWS_PATH, manifest, page)
+                                        .withQuery("treated_only", isTreatedOnly),
+                                ResultResponses.Rows.class)
+                        .rows());
     }
 
     /** Streams every page of rows with the readings that they depend on. */
@@ -118,14 +128,6 @@ public final class ResultsClient {
                                 manifest.version())
                         .withQuery("device_id", deviceId),
                 DeviceProof.class);
-    }
-
-    private List<ResultRow> readTreatedRows(RegionalManifest manifest, int page) {
-        return client.send(
-                        createPageRequest(RegionalResultRoutes.ROWS_PATH, manifest, page)
-                                .withQuery("treated_only", true),
-                        ResultResponses.Rows.class)
-                .rows();
     }
 
     private static ApiRequest createPageRequest(String path, RegionalManifest manifest, int page) {

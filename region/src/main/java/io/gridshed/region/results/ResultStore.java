@@ -10,6 +10,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
@@ -40,7 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * version is ever partly visible. Files are not synced: the log and its snapshots rebuild them at every start. Any
  * thread may read.
  */
-public final class ResultStore implements StateMachine {
+public final class ResultStore implements StateMachine, RetentionPins {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
     private static final String STATE_FILE = "state";
     private static final String OPEN_PARTS_FILE = "open-parts";
@@ -58,13 +59,14 @@ public final class ResultStore implements StateMachine {
         MoreFiles.deleteDirectoryContents(directory);
     }
 
+    /** Call this only once the control log is open: its lock proves that no other process uses the node's files. */
     public static ResultStore open(NodeContext context) throws IOException {
         return new ResultStore(context.dataDirectory().resolve("results"));
     }
 
-    /** Returns the times, in epoch milliseconds, whose readings are evidence and must outlive retention. */
-    public RangeSet<Long> getRetainedMillis() {
-        return retainedMillis;
+    @Override
+    public boolean isPinned(long startMillis, long endMillis) {
+        return retainedMillis.intersects(Range.closedOpen(startMillis, endMillis));
     }
 
     /** Returns the versions of an event, oldest first. */
