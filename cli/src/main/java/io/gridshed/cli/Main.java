@@ -1,9 +1,16 @@
 package io.gridshed.cli;
 
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.device.DeviceCommand;
+import io.gridshed.cli.device.ExemptionCommand;
+import io.gridshed.cli.device.ProgramCommand;
+import io.gridshed.cli.event.EventCommand;
+import io.gridshed.cli.region.RegionCommand;
+import io.gridshed.cli.token.TokenCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -20,7 +27,17 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, ServerCommand.class})
+        subcommands = {
+            ClusterCommand.class,
+            ServerCommand.class,
+            EventCommand.class,
+            DeviceCommand.class,
+            ExemptionCommand.class,
+            ProgramCommand.class,
+            RegionCommand.class,
+            TokenCommand.class,
+            AuditCommand.class
+        })
 public final class Main {
     private Main() {}
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the unambiguous spellings of a date and time that spreadsheets and meter systems write. */
-final class Timestamps {
+public final class Timestamps {
     private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\d{1,2}[/-]\\d{1,2}[/-]\\d{2,4}\\b.*");
     private static final List<DateTimeFormatter> FORMATS = Stream.of(
                     "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
@@ -31,7 +31,7 @@ final class Timestamps {
      * @param zone the time zone of a value without an offset, or null to require an offset
      * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
      */
-    static Instant parse(String text, @Nullable ZoneId zone) {
+    public static Instant parse(String text, @Nullable ZoneId zone) {
         TemporalAccessor parsed = parseFields(text);
         LocalDateTime local = LocalDateTime.from(parsed);
         ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());

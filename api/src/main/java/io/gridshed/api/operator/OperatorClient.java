@@ -25,6 +25,7 @@ import java.lang.reflect.Type;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -36,6 +37,8 @@ import java.util.function.Consumer;
  */
 public final class OperatorClient implements AutoCloseable {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+    public static final String CREDENTIAL_EXPORTS_PATH = "/v1/credential-exports";
 
     private static final ObjectReader READER =
             Mappers.JSON.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -82,6 +85,18 @@ public final class OperatorClient implements AutoCloseable {
     public <T> Page<T> getPage(ApiRequest request, Class<T> itemType, PageRequest page) {
         return readJson(
                 request.withQuery("cursor", page.cursor()).withQuery("limit", page.limit()), Page.getType(itemType));
+    }
+
+    /** Reads every page of any list. */
+    public <T> List<T> listAll(ApiRequest request, Class<T> itemType) {
+        List<T> items = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page<T> page = getPage(request, itemType, new PageRequest(cursor, PageRequest.MAX_LIMIT));
+            items.addAll(page.items());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return items;
     }
 
     /** Sends any change, and maps a refusal or the lack of an answer to an outcome. */
@@ -189,7 +204,7 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Writes the credentials file of {@code deviceIds}, or of every device if the list is empty. */
     public void exportCredentials(List<String> deviceIds, OutputStream output) throws IOException {
-        ApiRequest request = ApiRequest.of("POST", "/v1/credential-exports")
+        ApiRequest request = ApiRequest.of("POST", CREDENTIAL_EXPORTS_PATH)
                 .withJson(new CredentialsRequest(null, deviceIds.isEmpty() ? null : deviceIds));
         try (InputStream body = openResponse(request)) {
             body.transferTo(output);
@@ -209,6 +224,25 @@ public final class OperatorClient implements AutoCloseable {
     public OperationResponse moveDevices(String idempotencyKey, MoveRequest request) {
         return sendChange(
                 idempotencyKey, ApiRequest.of("POST", "/v1/device-moves").withJson(request));
+    }
+
+    public DeviceDetails getDevice(String deviceId) {
+        return send(ApiRequest.of("GET", "/v1/devices/{}", deviceId), DeviceDetails.class);
+    }
+
+    public OperationResponse putProgram(String idempotencyKey, String name, ProgramLimits limits) {
+        return sendChange(
+                idempotencyKey, ApiRequest.of("PUT", "/v1/programs/{}", name).withJson(limits));
+    }
+
+    public TokenDetails issueToken(String idempotencyKey, TokenRequest request) {
+        return send(
+                ApiRequest.of("POST", "/v1/tokens").withJson(request).withIdempotencyKey(idempotencyKey),
+                TokenDetails.class);
+    }
+
+    public ClusterHealth getHealth() {
+        return send(ApiRequest.of("GET", "/v1/regions"), ClusterHealth.class);
     }
 
     @Override

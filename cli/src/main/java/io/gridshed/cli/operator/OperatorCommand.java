@@ -43,6 +43,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
             };
         } finally {
             getOut().flush();
+            getErr().flush();
         }
     }
 

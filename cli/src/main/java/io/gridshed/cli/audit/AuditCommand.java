@@ -1,0 +1,80 @@
+package io.gridshed.cli.audit;
+
+import com.google.common.base.Ascii;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code gridshed audit}. */
+@Command(
+        name = "audit",
+        description = "Read and verify the log of operator actions.",
+        subcommands = {AuditCommand.ListEntries.class, AuditCommand.Verify.class})
+public final class AuditCommand {
+    private static final String AUDIT_PATH = "/v1/audit";
+    private static final int MAX_DETAIL_LENGTH = 100;
+
+    @Command(name = "list", description = "List every operator action, oldest first.")
+    static final class ListEntries extends ListCommand<AuditEntry> {
+        ListEntries() {
+            super(AUDIT_PATH, AuditEntry.class, "SEQUENCE", "TIME", "SITE", "PRINCIPAL", "ACTION", "REFUSED", "DETAIL");
+        }
+
+        @Override
+        protected void addRow(TextTable table, AuditEntry entry) {
+            table.addRow(
+                    entry.sequence(),
+                    entry.time(),
+                    entry.site(),
+                    entry.principal(),
+                    entry.action(),
+                    !entry.refusal().isEmpty(),
+                    Ascii.truncate(entry.detail(), MAX_DETAIL_LENGTH, "..."));
+        }
+    }
+
+    @Command(name = "verify", description = "Recompute the hash chain, and print the newest hash for a later check.")
+    static final class Verify extends OperatorCommand {
+        @Option(
+                names = "--expected-hash",
+                paramLabel = "HASH",
+                description = "A hash recorded earlier. The check fails unless the chain contains it.")
+        private @Nullable String expectedHash;
+
+        private record Verification(int entryCount, String newestHash) {}
+
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            List<AuditEntry> entries = client.listAll(ApiRequest.of("GET", AUDIT_PATH), AuditEntry.class);
+            String hash = "";
+            for (AuditEntry entry : entries) {
+                if (!entry.isSuccessorOf(hash)) {
+                    getErr().println("gridshed: the hash chain is broken at sequence=" + entry.sequence());
+                    return ExitStatus.FAILURE;
+                }
+                hash = entry.hash();
+            }
+            if (expectedHash != null
+                    && entries.stream().noneMatch(entry -> entry.hash().equalsIgnoreCase(expectedHash))) {
+                getErr().println(
+                                "gridshed: no entry has hash=" + expectedHash + "; the log was truncated or rewritten");
+                return ExitStatus.FAILURE;
+            }
+            var result = new Verification(entries.size(), hash);
+            printResult(
+                    result,
+                    out -> out.println(
+                            "Verified " + result.entryCount() + " entries. Newest hash: " + result.newestHash()));
+            return ExitStatus.SUCCESS;
+        }
+    }
+}

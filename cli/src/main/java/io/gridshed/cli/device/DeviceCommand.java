@@ -1,0 +1,125 @@
+package io.gridshed.cli.device;
+
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.DeviceListRequest;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.cli.operator.Converters;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code gridshed device}. */
+@Command(
+        name = "device",
+        description = "Enroll, inspect, exempt, move and remove devices.",
+        subcommands = {
+            ImportCommand.class,
+            CredentialsCommand.class,
+            ShowCommand.class,
+            DeviceCommand.Exempt.class,
+            DeviceCommand.OptOut.class,
+            DeviceCommand.Move.class,
+            DeviceCommand.Remove.class,
+            DeviceCommand.RevokeKey.class
+        })
+public final class DeviceCommand {
+    /** A change to a list of devices. */
+    abstract static class SelectionCommand extends ChangeCommand {
+        @Mixin
+        DeviceSelection selection = new DeviceSelection();
+    }
+
+    /** The options that exemptions and opt-outs share. */
+    abstract static class RestrictionCommand extends SelectionCommand {
+        @Option(
+                names = "--home",
+                paramLabel = "HOME_ID",
+                description = "Every device of this home, also those enrolled later. May be repeated.")
+        private @Nullable List<String> homeIds;
+
+        @Option(
+                names = "--reason",
+                paramLabel = "TEXT",
+                description = "Shown with the device, and recorded in the audit log.")
+        private @Nullable String reason;
+
+        @Option(
+                names = "--until",
+                paramLabel = "TIME",
+                converter = Converters.Time.class,
+                description = "When it ends (default: never).")
+        private @Nullable Instant until;
+
+        final ExemptionRequest createRequest(ExemptionKind kind, @Nullable String eventId) throws IOException {
+            return new ExemptionRequest(kind, selection.readDeviceIds(), homeIds, reason, until, eventId);
+        }
+    }
+
+    @Command(
+            name = "exempt",
+            description = "Keep devices or homes from being curtailed, for example for a medical need.")
+    static final class Exempt extends RestrictionCommand {
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
+            return client.addExemption(idempotencyKey, createRequest(ExemptionKind.EXEMPTION, null));
+        }
+    }
+
+    @Command(name = "opt-out", description = "Record a customer's opt-out from one event, or from all.")
+    static final class OptOut extends RestrictionCommand {
+        @Option(names = "--event", paramLabel = "EVENT_ID", description = "Only from this event.")
+        private @Nullable String eventId;
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
+            return client.addExemption(idempotencyKey, createRequest(ExemptionKind.OPT_OUT, eventId));
+        }
+    }
+
+    @Command(
+            name = "move",
+            description = "Move devices to another region, with their exemptions, opt-outs and program usage.")
+    static final class Move extends SelectionCommand {
+        @Option(names = "--to", required = true, paramLabel = "REGION", description = "The destination.")
+        private String destinationRegion = "";
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
+            return client.moveDevices(idempotencyKey, new MoveRequest(selection.readDeviceIds(), destinationRegion));
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = "Release and remove devices. Their history stays, and an import enrolls them again.")
+    static final class Remove extends SelectionCommand {
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
+            var request = new DeviceListRequest(selection.readDeviceIds());
+            return client.sendChange(
+                    idempotencyKey, ApiRequest.of("POST", "/v1/device-removals").withJson(request));
+        }
+    }
+
+    @Command(
+            name = "rotate-key",
+            aliases = "revoke-key",
+            description = "Revoke the keys of devices. 'device credentials' then exports new ones.")
+    static final class RevokeKey extends SelectionCommand {
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
+            var request = new DeviceListRequest(selection.readDeviceIds());
+            return client.sendChange(
+                    idempotencyKey, ApiRequest.of("POST", "/v1/key-rotations").withJson(request));
+        }
+    }
+}

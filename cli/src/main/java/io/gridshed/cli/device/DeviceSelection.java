@@ -1,0 +1,41 @@
+package io.gridshed.cli.device;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.operator.Checks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The devices that a command acts on, as a picocli mixin. */
+final class DeviceSelection {
+    @Parameters(paramLabel = "DEVICE_ID", arity = "0..*")
+    private List<String> deviceIds = new ArrayList<>();
+
+    @Option(
+            names = "--device-file",
+            paramLabel = "FILE",
+            description = "Also the devices in the device_id column of this CSV file.")
+    private @Nullable Path file;
+
+    List<String> readDeviceIds() throws IOException {
+        List<String> allIds = new ArrayList<>(deviceIds);
+        if (file != null) {
+            try (CsvReader reader = CsvReader.open(file, List.of("device_id"))) {
+                CsvReader.Column deviceId = reader.getColumn("device_id");
+                while (reader.nextRow()) {
+                    if (allIds.size() >= Checks.MAX_ID_COUNT) {
+                        throw reader.createError(
+                                "one command takes at most " + Checks.MAX_ID_COUNT + " devices; split the file");
+                    }
+                    allIds.add(deviceId.getText());
+                }
+            }
+            Checks.checkInput(allIds.size() > deviceIds.size(), file + ": no device follows the header");
+        }
+        return allIds;
+    }
+}

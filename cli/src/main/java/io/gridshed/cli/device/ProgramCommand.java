@@ -1,0 +1,86 @@
+package io.gridshed.cli.device;
+
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.ProgramDefinition;
+import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.cli.operator.Converters;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code gridshed program}. */
+@Command(
+        name = "program",
+        description = "Set and list the limits of programs.",
+        subcommands = {ProgramCommand.SetLimits.class, ProgramCommand.ListPrograms.class})
+public final class ProgramCommand {
+    @Command(name = "set", description = "Replace all limits of a program. An option that is left out means no limit.")
+    static final class SetLimits extends ChangeCommand {
+        @Parameters(paramLabel = "NAME", description = "As in the program column of the device file.")
+        private String name = "";
+
+        @Option(
+                names = "--max-events-per-season",
+                paramLabel = "N",
+                description = "The most events that may select one device.")
+        private @Nullable Integer maxEventsPerSeason;
+
+        @Option(
+                names = "--max-event-duration",
+                paramLabel = "DURATION",
+                converter = Converters.Seconds.class,
+                description = "The longest that one event may use a device.")
+        private @Nullable Long maxEventDurationS;
+
+        @Option(
+                names = "--min-rest",
+                paramLabel = "DURATION",
+                converter = Converters.Seconds.class,
+                description = "The least time between a device's events.")
+        private @Nullable Long minRestS;
+
+        @Option(
+                names = "--season-start",
+                paramLabel = "TIME",
+                converter = Converters.Time.class,
+                description = "Events are counted from this time.")
+        private @Nullable Instant seasonStart;
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            var limits = new ProgramLimits(maxEventsPerSeason, maxEventDurationS, minRestS, seasonStart);
+            return client.putProgram(idempotencyKey, name, limits);
+        }
+    }
+
+    @Command(name = "list", description = "List the programs.")
+    static final class ListPrograms extends ListCommand<ProgramDefinition> {
+        ListPrograms() {
+            super(
+                    "/v1/programs",
+                    ProgramDefinition.class,
+                    "PROGRAM",
+                    "MAX_EVENTS",
+                    "MAX_DURATION_S",
+                    "MIN_REST_S",
+                    "SEASON_START");
+        }
+
+        @Override
+        protected void addRow(TextTable table, ProgramDefinition program) {
+            ProgramLimits limits = program.limits();
+            table.addRow(
+                    program.name(),
+                    limits.maxEventsPerSeason(),
+                    limits.maxEventDurationS(),
+                    limits.minRestS(),
+                    limits.seasonStart());
+        }
+    }
+}

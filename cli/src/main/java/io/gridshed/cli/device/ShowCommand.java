@@ -1,0 +1,81 @@
+package io.gridshed.cli.device;
+
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code gridshed device show}. */
+@Command(name = "show", description = "Show a device's enrollment, live state, exemptions and commands.")
+final class ShowCommand extends OperatorCommand {
+    @Parameters(paramLabel = "DEVICE_ID")
+    private String deviceId = "";
+
+    @Override
+    protected int runCommand(OperatorClient client) throws IOException {
+        DeviceDetails device = client.getDevice(deviceId);
+        printResult(device, out -> printDevice(device, out));
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void printDevice(DeviceDetails device, PrintWriter out) {
+        TextTable fields = TextTable.ofFields()
+                .addField("Device", device.deviceId())
+                .addField("Enrollment", device.enrollment())
+                .addField("Region", device.region())
+                .addField("Destination", device.destinationRegion())
+                .addField("Type", device.deviceType())
+                .addField("Rated (kW)", device.ratedKw())
+                .addField("Home", device.homeId())
+                .addField("Substation", device.substation())
+                .addField("Feeder", device.feeder())
+                .addField("Program", device.program())
+                .addField("Comfort minimum", device.comfortMin())
+                .addField("Comfort maximum", device.comfortMax())
+                .addField("Key generation", device.keyGeneration());
+        DeviceDetails.Live live = device.live();
+        if (live == null) {
+            fields.addField("Live state", "unknown: the region is unreachable or has not received the device")
+                    .print(out);
+            return;
+        }
+        fields.addField("Desired state", live.isCurtailment() ? "curtailed by " + live.eventId() : "released")
+                .addField("Sequence number", live.epoch() + "." + live.index())
+                .addField("Expires", live.expiresAt())
+                .addField("Confirmed", live.isConfirmed())
+                .addField("Last heard", live.lastHeard() == null ? "never" : live.lastHeard())
+                .addField("Power (kW)", live.powerKw())
+                .addField("Opted out at home", live.isOptedOutLocally())
+                .addField("Events this season", live.seasonEventCount());
+        for (Exemption exemption : live.exemptions()) {
+            fields.addField(
+                    exemption.kind() == ExemptionKind.OPT_OUT ? "Opt-out" : "Exemption",
+                    Stream.of(exemption.exemptionId(), exemption.eventId(), exemption.until(), exemption.reason())
+                            .filter(Objects::nonNull)
+                            .toList());
+        }
+        fields.print(out);
+        if (!live.commands().isEmpty()) {
+            out.println();
+            var table = new TextTable(List.of("TIME", "SEQUENCE", "EVENT", "ACTION", "CAUSE"));
+            live.commands()
+                    .forEach(command -> table.addRow(
+                            command.time(),
+                            command.epoch() + "." + command.index(),
+                            command.eventId(),
+                            command.isCurtailment() ? "curtail" : "release",
+                            command.cause()));
+            table.print(out);
+        }
+    }
+}

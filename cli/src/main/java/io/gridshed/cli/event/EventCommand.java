@@ -1,0 +1,176 @@
+package io.gridshed.cli.event;
+
+import io.gridshed.api.operator.AmendRequest;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.EventPreview;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.cli.operator.Converters;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code gridshed event}. */
+@Command(
+        name = "event",
+        description = "Preview, create, amend, cancel and inspect events.",
+        subcommands = {
+            EventCommand.Preview.class,
+            EventCommand.Create.class,
+            EventCommand.Amend.class,
+            EventCommand.Cancel.class,
+            EventCommand.CancelAll.class,
+            EventCommand.ShowStatus.class,
+            EventCommand.ListEvents.class
+        })
+public final class EventCommand {
+    private static final String CONFIRM_DESCRIPTION = "Accept a target far above capacity, or a very long event.";
+
+    @Command(name = "preview", description = "Show the capacity, devices and hard end of an event, and create nothing.")
+    static final class Preview extends OperatorCommand {
+        @Mixin
+        private EventOptions options = new EventOptions();
+
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            EventPreview preview = client.previewEvent(options.createRequest(null, null, false));
+            printResult(preview, out -> EventText.printPreview(preview, out));
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(name = "create", description = "Create an event.")
+    static final class Create extends ChangeCommand {
+        @Mixin
+        private EventOptions options = new EventOptions();
+
+        @Option(names = "--event-id", paramLabel = "ID", description = "The event's identifier (default: generated).")
+        private @Nullable String eventId;
+
+        @Option(names = "--name", paramLabel = "TEXT", description = "A description for other operators.")
+        private @Nullable String name;
+
+        @Option(names = "--confirm", description = CONFIRM_DESCRIPTION)
+        private boolean isConfirmed;
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            return client.createEvent(idempotencyKey, options.createRequest(eventId, name, isConfirmed));
+        }
+    }
+
+    @Command(name = "amend", description = "Change the target, end or restore window of an event.")
+    static final class Amend extends ChangeCommand {
+        @Parameters(paramLabel = "EVENT_ID")
+        private String eventId = "";
+
+        @Option(names = "--target-mw", paramLabel = "MW", description = "The new target.")
+        private @Nullable Double targetMw;
+
+        @Option(names = "--end", paramLabel = "TIME", converter = Converters.Time.class, description = "The new end.")
+        private @Nullable Instant end;
+
+        @Option(
+                names = "--restore-window",
+                paramLabel = "DURATION",
+                converter = Converters.Seconds.class,
+                description = "The new restore window.")
+        private @Nullable Long restoreWindowS;
+
+        @Option(names = "--confirm", description = CONFIRM_DESCRIPTION)
+        private boolean isConfirmed;
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            return client.amendEvent(
+                    idempotencyKey, eventId, new AmendRequest(targetMw, end, restoreWindowS, isConfirmed));
+        }
+    }
+
+    /** The options of both kinds of cancel. */
+    abstract static class CancelCommand extends ChangeCommand {
+        @Option(
+                names = "--ramp",
+                paramLabel = "DURATION",
+                converter = Converters.Seconds.class,
+                description = "Devices return over this time (default: at once).")
+        private @Nullable Long rampS;
+
+        @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the audit log.")
+        private @Nullable String reason;
+
+        final CancelRequest createRequest() {
+            return new CancelRequest(rampS, reason);
+        }
+    }
+
+    @Command(name = "cancel", description = "Cancel an event.")
+    static final class Cancel extends CancelCommand {
+        @Parameters(paramLabel = "EVENT_ID")
+        private String eventId = "";
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            return client.cancelEvent(idempotencyKey, eventId, createRequest());
+        }
+    }
+
+    @Command(name = "cancel-all", description = "Cancel every scheduled, running and restoring event.")
+    static final class CancelAll extends CancelCommand {
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            return client.cancelAllEvents(idempotencyKey, createRequest());
+        }
+    }
+
+    @Command(name = "status", description = "Show an event's measured shed and device counts per region.")
+    static final class ShowStatus extends OperatorCommand {
+        @Parameters(paramLabel = "EVENT_ID")
+        private String eventId = "";
+
+        @Option(names = "--rounds", description = "Also list every round. The JSON always has them.")
+        private boolean showsRounds;
+
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            EventStatus status = client.getEventStatus(eventId);
+            printResult(status, out -> {
+                EventText.printStatus(status, out);
+                if (showsRounds) {
+                    EventText.printRounds(status, out);
+                }
+            });
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(name = "list", description = "List events, newest first.")
+    static final class ListEvents extends ListCommand<EventSummary> {
+        ListEvents() {
+            super("/v1/events", EventSummary.class, "EVENT", "STATE", "TARGET_MW", "START", "END", "REGIONS", "NAME");
+        }
+
+        @Override
+        protected void addRow(TextTable table, EventSummary event) {
+            table.addRow(
+                    event.eventId(),
+                    event.state(),
+                    event.targetMw(),
+                    event.start(),
+                    event.end(),
+                    event.sharesMw().keySet(),
+                    event.name());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.gridshed.cli.event;
+
+import io.gridshed.api.operator.EventPreview;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.cli.operator.TextTable;
+import java.io.PrintWriter;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints previews and event states for a terminal. */
+final class EventText {
+    private static final DateTimeFormatter LOCAL_TIME =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm z", Locale.ENGLISH);
+
+    private EventText() {}
+
+    static void printPreview(EventPreview preview, PrintWriter out) {
+        TextTable.ofFields()
+                .addField("Target (MW)", preview.targetMw())
+                .addField("Capacity (MW)", preview.capacityMw())
+                .addField("SHORTFALL (MW)", preview.shortfallMw() > 0 ? preview.shortfallMw() : null)
+                .addField("Devices needed", preview.deviceCount())
+                .addField("Start", preview.start())
+                .addField("End", preview.end())
+                .addField("Hard end", preview.hardEnd())
+                .addField("UNREACHABLE", preview.unreachableRegions())
+                .addField("Needs --confirm", preview.warnings())
+                .print(out);
+        out.println();
+        var table = new TextTable(
+                List.of("REGION", "SHARE_MW", "CAPACITY_MW", "CANDIDATES", "NEEDED", "LOCAL_HARD_END", "MW_BY_HOUR"));
+        for (EventPreview.Region region : preview.regions()) {
+            table.addRow(
+                    region.region(),
+                    region.shareMw(),
+                    region.capacityMw(),
+                    region.candidateCount(),
+                    region.deviceCount(),
+                    LOCAL_TIME.format(preview.hardEnd().atZone(region.timeZone())),
+                    region.hourlyCapacityMw());
+        }
+        table.print(out);
+    }
+
+    static void printStatus(EventStatus status, PrintWriter out) {
+        EventSummary event = status.event();
+        TextTable.ofFields()
+                .addField("Event", event.eventId() + ", revision " + event.revision())
+                .addField("Name", event.name())
+                .addField("State", event.state())
+                .addField("Target (MW)", event.targetMw())
+                .addField("Measured (MW)", status.measuredMw())
+                .addField("SHORTFALL (MW)", status.shortfallMw() > 0 ? status.shortfallMw() : null)
+                .addField("Start", event.start())
+                .addField("End", event.end())
+                .addField("Hard end", event.hardEnd())
+                .addField("PENDING in", status.pendingRegions())
+                .addField("UNREACHABLE", status.unreachableRegions())
+                .print(out);
+        out.println();
+        var table = new TextTable(List.of(
+                "REGION",
+                "STATE",
+                "SHARE_MW",
+                "MEASURED_MW",
+                "MARGIN_MW",
+                "SELECTED",
+                "ASSIGNED",
+                "CONFIRMED",
+                "CURTAILED",
+                "OPTED_OUT",
+                "UNCONFIRMED_RELEASES"));
+        for (RegionEventStatus region : status.regions()) {
+            table.addRow(
+                    region.region(),
+                    region.isCancelledLocally() ? "cancelled locally" : region.state(),
+                    region.shareMw(),
+                    region.measuredMw(),
+                    region.marginMw(),
+                    region.selectedCount(),
+                    region.assignedCount(),
+                    region.confirmedCount(),
+                    region.curtailedCount(),
+                    region.optedOutCount(),
+                    region.unconfirmedReleaseCount());
+        }
+        status.unreachableRegions()
+                .forEach(region ->
+                        table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
+        table.print(out);
+    }
+
+    static void printRounds(EventStatus status, PrintWriter out) {
+        out.println();
+        var table = new TextTable(
+                List.of("REGION", "ROUND", "TIME", "TARGET_MW", "MEASURED_MW", "MARGIN_MW", "ADDED", "RELEASED"));
+        for (RegionEventStatus region : status.regions()) {
+            for (RoundStatus round : region.rounds()) {
+                table.addRow(
+                        region.region(),
+                        round.round(),
+                        round.time(),
+                        round.targetMw(),
+                        round.measuredMw(),
+                        round.marginMw(),
+                        round.addedCount(),
+                        round.releasedCount());
+            }
+        }
+        table.print(out);
+    }
+}

@@ -1,0 +1,51 @@
+package io.gridshed.cli.operator;
+
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.util.UUID;
+import picocli.CommandLine.Option;
+
+/** A command that sends one change under an idempotency key, prints its outcome, and exits with the matching status. */
+public abstract class ChangeCommand extends OperatorCommand {
+    @Option(
+            names = "--idempotency-key",
+            paramLabel = "KEY",
+            description =
+                    "Repeating a command with the same key reports its outcome and changes nothing (default: random).")
+    private String idempotencyKey = UUID.randomUUID().toString();
+
+    protected abstract OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException;
+
+    public static int getExitStatus(Outcome outcome) {
+        return switch (outcome) {
+            case ACKNOWLEDGED -> ExitStatus.SUCCESS;
+            case REFUSED -> ExitStatus.FAILURE;
+            case PENDING, UNKNOWN -> ExitStatus.PENDING;
+        };
+    }
+
+    @Override
+    protected final int runCommand(OperatorClient client) throws IOException {
+        OperationResponse response = sendChange(client, idempotencyKey);
+        printResult(response, out -> {
+            EventSummary event = response.event();
+            TextTable.ofFields()
+                    .addField("Outcome", response.outcome())
+                    .addField("Detail", response.detail())
+                    .addField("Event", event == null ? null : event.eventId() + ", revision " + event.revision())
+                    .addField("Target (MW)", event == null ? null : event.targetMw())
+                    .addField("Hard end", event == null ? null : event.hardEnd())
+                    .addField("Exemption", response.exemptionId())
+                    .addField("In effect in", response.effectiveRegions())
+                    .addField("PENDING in", response.pendingRegions())
+                    .addField("REFUSED in", response.refusedRegions())
+                    .addField("Idempotency key", response.requestId())
+                    .print(out);
+        });
+        return getExitStatus(response.outcome());
+    }
+}

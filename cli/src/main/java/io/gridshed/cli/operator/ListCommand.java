@@ -1,0 +1,34 @@
+package io.gridshed.cli.operator;
+
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.util.List;
+
+/** A command that prints a paged list whole, as a table or a JSON array. */
+public abstract class ListCommand<T> extends OperatorCommand {
+    private final String path;
+    private final Class<T> itemType;
+    private final List<String> headings;
+
+    protected ListCommand(String path, Class<T> itemType, String... headings) {
+        this.path = path;
+        this.itemType = itemType;
+        this.headings = List.of(headings);
+    }
+
+    /** Adds one cell per heading. */
+    protected abstract void addRow(TextTable table, T item);
+
+    @Override
+    protected final int runCommand(OperatorClient client) throws IOException {
+        List<T> items = client.listAll(ApiRequest.of("GET", path), itemType);
+        printResult(items, out -> {
+            var table = new TextTable(headings);
+            items.forEach(item -> addRow(table, item));
+            table.print(out);
+        });
+        return ExitStatus.SUCCESS;
+    }
+}

@@ -1,0 +1,87 @@
+package io.gridshed.cli.region;
+
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code gridshed region}. */
+@Command(
+        name = "region",
+        description = "Show the health of the regions, and rebuild a lost cell.",
+        subcommands = {RegionCommand.ShowStatus.class, RegionCommand.Rebuild.class})
+public final class RegionCommand {
+    @Command(
+            name = "status",
+            description = "Show each region as the center sees it. Exits with 1 unless all are ready.")
+    static final class ShowStatus extends OperatorCommand {
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            ClusterHealth health = client.getHealth();
+            printResult(health, out -> {
+                var table = new TextTable(List.of(
+                        "REGION",
+                        "STATE",
+                        "EPOCH",
+                        "DEVICES",
+                        "ONLINE",
+                        "EXEMPT",
+                        "OPTED_OUT",
+                        "PENDING_CHANGES",
+                        "PENDING_EVENTS",
+                        "LAST_CONTACT"));
+                TextTable details = TextTable.ofFields();
+                for (ClusterHealth.Region region : health.regions()) {
+                    table.addRow(
+                            region.region(),
+                            region.state(),
+                            region.epoch(),
+                            region.deviceCount(),
+                            region.onlineCount(),
+                            region.exemptCount(),
+                            region.optedOutCount(),
+                            region.pendingChangeCount(),
+                            region.pendingEventIds(),
+                            region.lastContact());
+                    details.addField(region.region(), region.detail());
+                }
+                table.print(out);
+                details.print(out);
+            });
+            boolean isReady =
+                    health.regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY);
+            return isReady ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        }
+    }
+
+    @Command(
+            name = "rebuild",
+            description = "Give a region's new, empty cell a new epoch, its devices and its exemptions.")
+    static final class Rebuild extends ChangeCommand {
+        @Parameters(paramLabel = "REGION")
+        private String region = "";
+
+        @Option(
+                names = "--old-nodes-retired",
+                description = "Required: states that no node of the previous cell runs, or can start again.")
+        private boolean areOldNodesRetired;
+
+        @Override
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            Checks.checkInput(
+                    areOldNodesRetired,
+                    "Stop and erase every node of the previous cell, then pass --old-nodes-retired");
+            return client.sendChange(idempotencyKey, ApiRequest.of("POST", "/v1/regions/{}/rebuild", region));
+        }
+    }
+}
