@@ -17,6 +17,12 @@ import io.gridshed.region.gateway.shard.GatewaySettings;
 import io.gridshed.region.gateway.udp.SocketProvider;
 import io.gridshed.region.gateway.udp.UdpTransport;
 import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.gridshed.api.operator.BootstrapNodes;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.region.gateway.mqtt.MqttTransport;
+import io.gridshed.region.gateway.shard.GatewayCounters;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,16 +33,19 @@ import java.util.stream.Collectors;
 
 /** A cell node's gateway: its core, its device-facing ports and its digests. */
 public final class Gateway implements AutoCloseable {
-    private final GatewayCore core;
     private final DigestPublisher digestPublisher;
     private final DigestService digestService;
+    private final MqttTransport mqttTransport;
     private final UdpTransport udpTransport;
 
     private Gateway(
-            GatewayCore core, DigestPublisher digestPublisher, DigestService digestService, UdpTransport udpTransport) {
-        this.core = core;
+            DigestPublisher digestPublisher,
+            DigestService digestService,
+            MqttTransport mqttTransport,
+            UdpTransport udpTransport) {
         this.digestPublisher = digestPublisher;
         this.digestService = digestService;
+        this.mqttTransport = mqttTransport;
         this.udpTransport = udpTransport;
     }
 
@@ -44,44 +53,64 @@ public final class Gateway implements AutoCloseable {
     public static Gateway start(
             NodeContext context, ControlPlane control, DeviceObservations observations, ReadingSink readingSink)
             throws IOException {
-        String region = context.node().site();
-        GatewaySettings settings =
-                context.config().getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS);
-        Map<String, NodeList> nodeLists = context.config().getRegionNames().stream()
-                .collect(Collectors.toUnmodifiableMap(name -> name, name -> createNodeList(context.config(), name)));
-        byte[] deviceSecret = context.secrets().readDeviceSecret();
-        DigestPublisher publisher = DigestPublisher.start(
-                region,
-                context.getPeers().stream()
-                        .map(peer -> context.channels().getChannel(peer.id()))
-                        .toList(),
-                observations);
+        return start(context, control, observations, readingSink, SocketProvider.getDefault());
+    }
+
+    static Gateway start(
+            NodeContext context,
+            ControlPlane control,
+            DeviceObservations observations,
+            ReadingSink readingSink,
+            SocketProvider provider)
+            throws IOException {
+        NodeConfig node = context.node();
+        ClusterConfig config = context.config();
+        ClusterSecrets secrets = context.secrets();
+        byte[] deviceSecret = secrets.readDeviceSecret();
+        Map<String, NodeList> nodeLists = config.getRegionNames().stream()
+                .collect(Collectors.toUnmodifiableMap(region -> region, region -> BootstrapNodes.createNodeList(config, region)));
+        List<Channel> peers = context.getPeers().stream()
+                .map(peer -> context.channels().getChannel(peer.id()))
+                .toList();
+        var publisher = new DigestPublisher(node.site(), peers);
+        GatewayCore core = GatewayCore.create(
+                config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
+                Runtime.getRuntime().availableProcessors(),
+                new GatewayDependencies(
+                        control,
+                        observations,
+                        readingSink,
+                        context.timeSource(),
+                        node.site(),
+                        nodeLists,
+                        publisher::publishDigest));
+        MqttTransport mqttTransport = MqttTransport.start(
+                core,
+                deviceSecret,
+                node.getBindAddress(NodePort.MQTT),
+                secrets.getNodeCertificateFile(node.id()),
+                secrets.getNodeKeyFile(node.id()),
+                provider);
+        UdpTransport udpTransport;
         try {
-            GatewayCore core = GatewayCore.create(
-                    settings,
-                    Runtime.getRuntime().availableProcessors(),
-                    new GatewayDependencies(
-                            control,
-                            observations,
-                            readingSink,
-                            context.timeSource(),
-                            region,
-                            nodeLists,
-                            publisher::publishDigest));
-            UdpTransport udpTransport = UdpTransport.start(
+            udpTransport = UdpTransport.start(
                     core,
                     deviceSecret,
-                    context.node().getBindAddress(NodePort.DEVICE_UDP),
-                    context.node().getBindAddress(NodePort.BACKLOG_UDP),
-                    SocketProvider.getDefault());
-            var gateway = new Gateway(
-                    core, publisher, new DigestService(region, core.getRegistry(), observations), udpTransport);
-            gateway.registerMetrics(context.metrics());
-            return gateway;
-        } catch (IOException | RuntimeException e) {
-            publisher.close();
+                    node.getBindAddress(NodePort.DEVICE_UDP),
+                    node.getBindAddress(NodePort.BACKLOG_UDP),
+                    provider);
+        } catch (IOException e) {
+            mqttTransport.close();
             throw e;
         }
+        publisher.startPublishing(observations);
+        var gateway = new Gateway(
+                publisher,
+                new DigestService(node.site(), core.getRegistry(), observations),
+                mqttTransport,
+                udpTransport);
+        gateway.registerMetrics(context.metrics(), core.getCounters());
+        return gateway;
     }
 
     /** Returns the gRPC services that the node's RPC server must offer. */
@@ -91,28 +120,22 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void close() {
+        // The UDP threads drive the core, which writes to the other two.
         udpTransport.close();
+        mqttTransport.close();
         digestPublisher.close();
     }
 
-    private void registerMetrics(MeterRegistry metrics) {
+    private void registerMetrics(MeterRegistry metrics, GatewayCounters counters) {
         for (GatewayCounter counter : GatewayCounter.values()) {
-            FunctionCounter.builder(counter.getMetricName(), core.getCounters(), counters -> counters.getCount(counter))
+            FunctionCounter.builder(counter.getMetricName(), counters, source -> source.getCount(counter))
                     .register(metrics);
         }
         FunctionCounter.builder("gridshed.gateway.digests.dropped", digestPublisher, DigestPublisher::getDroppedCount)
                 .register(metrics);
         Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
                 .register(metrics);
-    }
-
-    private static NodeList createNodeList(ClusterConfig config, String region) {
-        return new NodeList(config.getSiteNodes(region).stream()
-                .map(node -> new NodeAddress(
-                        node.publicHost(),
-                        node.getPort(NodePort.DEVICE_UDP),
-                        node.getPort(NodePort.BACKLOG_UDP),
-                        node.getPort(NodePort.MQTT)))
-                .toList());
+        Gauge.builder("gridshed.gateway.mqtt.connections", mqttTransport::getConnectionCount)
+                .register(metrics);
     }
 }

@@ -10,6 +10,8 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Maps;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -32,30 +34,27 @@ public final class DigestPublisher implements AutoCloseable {
     private static final Duration LINGER = Duration.ofMillis(6);
 
     private final String region;
-    private final List<BlockingQueue<Digest>> queues = new ArrayList<>();
+    private final Map<Channel, BlockingQueue<Digest>> queues;
     private final LongAdder droppedCount = new LongAdder();
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("gateway-digest-", 0).daemon().factory());
 
-    private DigestPublisher(String region) {
+    public DigestPublisher(String region, List<Channel> peers) {
         this.region = region;
+        queues = Maps.toMap(peers, _ -> new ArrayBlockingQueue<>(QUEUE_CAPACITY));
     }
 
-    /** Starts publishing, and copies what the peers have observed so far into {@code observations}. */
-    public static DigestPublisher start(String region, List<Channel> peers, DeviceObservations observations) {
-        var publisher = new DigestPublisher(region);
-        for (Channel peer : peers) {
-            var queue = new ArrayBlockingQueue<Digest>(QUEUE_CAPACITY);
-            publisher.queues.add(queue);
-            publisher.executor.execute(() -> publisher.sendDigests(peer, queue));
-            publisher.executor.execute(() -> publisher.copyObservations(peer, observations));
-        }
-        return publisher;
+    /** Starts the threads, and copies what the peers have observed so far into {@code observations}. */
+    public void startPublishing(DeviceObservations observations) {
+        queues.forEach((peer, queue) -> {
+            executor.execute(() -> sendDigests(peer, queue));
+            executor.execute(() -> copyObservations(peer, observations));
+        });
     }
 
     /** Queues {@code digest} for every peer without blocking. */
     public void publishDigest(Digest digest) {
-        for (BlockingQueue<Digest> queue : queues) {
+        for (BlockingQueue<Digest> queue : queues.values()) {
             if (!queue.offer(digest)) {
                 droppedCount.increment();
             }

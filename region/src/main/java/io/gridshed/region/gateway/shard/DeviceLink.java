@@ -2,7 +2,7 @@ package io.gridshed.region.gateway.shard;
 
 import io.gridshed.protocol.message.Command;
 
-/** A transport's way to push to a device: one object for all datagram sessions of a shard, or one per connection. */
+/** A transport's way to push to its devices. A shard uses the link on which a device's newest sync arrived. */
 public interface DeviceLink {
     /**
      * Sends {@code command} without blocking, or drops it. Called on the device's shard thread.

@@ -108,16 +108,8 @@ public final class GatewayShard implements Worker {
         }
     }
 
-    /** Stops pushing through {@code link}, unless a newer link has already replaced it. */
-    public void handleLinkClosed(int deviceIndex, DeviceLink link) {
-        int slot = core.getLayout().getSlot(deviceIndex);
-        if (link.equals(sessions.getLink(slot))) {
-            sessions.setLink(slot, null);
-        }
-    }
-
     /** Charges one authenticated request to the device's rate limit, and returns whether it may proceed. */
-    public boolean tryAdmitRequest(int deviceIndex) {
+    private boolean tryAdmitRequest(int deviceIndex) {
         return rateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis);
     }
 

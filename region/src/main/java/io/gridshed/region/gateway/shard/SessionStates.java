@@ -17,7 +17,11 @@ final class SessionStates {
     private int[] optOutReports = new int[0];
 
     void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
-        setLink(slot, link);
+        ensureCapacity(slot);
+        // Storing an unchanged reference would still make the garbage collector scan its card.
+        if (!link.equals(links[slot])) {
+            links[slot] = link;
+        }
         isPrimary[slot] = request.isPrimary();
         roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
         syncTimeSeconds[slot] = (int) (nowMillis / 1000);
@@ -36,18 +40,10 @@ final class SessionStates {
         return (optOutReports[slot] & 1) != 0 && optOutReports[slot] >>> 1 >= committedCounter;
     }
 
-    /** Returns the link of the device's last sync, or null if it has none or the link has closed. */
+    /** Returns the link of the device's last sync, or null if it has none. */
     @Nullable
     DeviceLink getLink(int slot) {
         return slot < links.length ? links[slot] : null;
-    }
-
-    void setLink(int slot, @Nullable DeviceLink link) {
-        ensureCapacity(slot);
-        // Storing an unchanged reference would still make the garbage collector scan its card.
-        if (!Objects.equals(links[slot], link)) {
-            links[slot] = link;
-        }
     }
 
     boolean isPrimary(int slot) {
