@@ -1,28 +1,27 @@
 package io.gridshed.region.gateway;
 
 import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.BootstrapNodes;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.gateway.digest.DigestPublisher;
 import io.gridshed.region.gateway.digest.DigestService;
+import io.gridshed.region.gateway.mqtt.MqttTransport;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.gridshed.region.gateway.shard.GatewayCounters;
 import io.gridshed.region.gateway.shard.GatewayDependencies;
 import io.gridshed.region.gateway.shard.GatewaySettings;
 import io.gridshed.region.gateway.udp.SocketProvider;
 import io.gridshed.region.gateway.udp.UdpTransport;
 import io.grpc.BindableService;
 import io.grpc.Channel;
-import io.gridshed.api.operator.BootstrapNodes;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.region.gateway.mqtt.MqttTransport;
-import io.gridshed.region.gateway.shard.GatewayCounters;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,7 +67,8 @@ public final class Gateway implements AutoCloseable {
         ClusterSecrets secrets = context.secrets();
         byte[] deviceSecret = secrets.readDeviceSecret();
         Map<String, NodeList> nodeLists = config.getRegionNames().stream()
-                .collect(Collectors.toUnmodifiableMap(region -> region, region -> BootstrapNodes.createNodeList(config, region)));
+                .collect(Collectors.toUnmodifiableMap(
+                        region -> region, region -> BootstrapNodes.createNodeList(config, region)));
         List<Channel> peers = context.getPeers().stream()
                 .map(peer -> context.channels().getChannel(peer.id()))
                 .toList();

@@ -52,7 +52,10 @@ final class LoopbackCell implements AutoCloseable {
             throw e;
         }
         nodes.add(new Node(
-                context, observations, gateway, RpcServer.start(context.node(), context.secrets(), gateway.getServices())));
+                context,
+                observations,
+                gateway,
+                RpcServer.start(context.node(), context.secrets(), gateway.getServices())));
         return nodes.getLast();
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 /** A reading store in memory that can be made to fail its commits or to grant no credit. */
 final class MemoryReadingSink implements ReadingSink {
     volatile boolean isFailing;
+    volatile boolean canStore = true;
     volatile long backlogCreditBytes = 1 << 20;
 
     private record ReadingKey(int deviceIndex, long intervalStartMillis) {}
@@ -25,6 +26,11 @@ final class MemoryReadingSink implements ReadingSink {
     @Override
     public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
         return CompletableFuture.runAsync(() -> commitBatch(batch, priority), commitExecutor);
+    }
+
+    @Override
+    public boolean canStore(ReadingChunk chunk) {
+        return canStore;
     }
 
     @Override

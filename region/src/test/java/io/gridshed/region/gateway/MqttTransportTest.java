@@ -96,7 +96,9 @@ class MqttTransportTest {
 
         for (int readingCount : new int[] {2, 100}) {
             client.publishUplink(new Uplink.Upload(createChunk(readingCount)));
-            assertThat(client.takeDownlink(Downlink.UploadResponse.class).reply().storedCount())
+            assertThat(client.takeDownlink(Downlink.UploadResponse.class)
+                            .reply()
+                            .storedCount())
                     .isEqualTo(readingCount);
         }
         assertThat(cell.readings.countReadings(Priority.CURRENT)).isEqualTo(2);
@@ -181,10 +183,12 @@ class MqttTransportTest {
         Client publisher = connectDevice(0);
 
         publisher.paho.publish(BINDING.encodeUplink(SYNC).topic(), "{".getBytes(US_ASCII), 1, false);
-        assertThat(subscriber.takeDownlink(Downlink.ErrorReport.class).message()).isNotBlank();
+        assertThat(subscriber.takeDownlink(Downlink.ErrorReport.class).message())
+                .isNotBlank();
         publisher.publishUplink(SYNC);
 
-        assertThat(subscriber.takeDownlink(Downlink.SyncResponse.class).requestId()).isEqualTo(77);
+        assertThat(subscriber.takeDownlink(Downlink.SyncResponse.class).requestId())
+                .isEqualTo(77);
     }
 
     @Test

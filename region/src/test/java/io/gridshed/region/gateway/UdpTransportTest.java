@@ -122,7 +122,8 @@ class UdpTransportTest {
 
     private boolean isFullyConfirmed(DeviceObservations observations) {
         long expectedIndex = cell.log.getCommittedState().getAppliedIndex();
-        return IntStream.range(0, DEVICE_COUNT).allMatch(index -> observations.getConfirmedIndex(index) == expectedIndex);
+        return IntStream.range(0, DEVICE_COUNT)
+                .allMatch(index -> observations.getConfirmedIndex(index) == expectedIndex);
     }
 
     private void runDevicesUntil(BooleanSupplier condition) {

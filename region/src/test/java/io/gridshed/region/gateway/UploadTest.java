@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.region.gateway.shard.GatewayCounter;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,18 @@ class UploadTest {
         cell.runFor(6000);
 
         assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
+    }
+
+    @Test
+    void neitherSubmitsNorAcknowledgesChunkThatStoreCannotHold() {
+        bufferReadings(576);
+        cell.readings.canStore = false;
+
+        cell.runFor(10_000);
+
+        assertThat(cell.sumCounter(GatewayCounter.UPLOADS_REFUSED)).isBetween((long) DEVICE_COUNT, 4L * DEVICE_COUNT);
+        assertThat(cell.readings.countReadings(Priority.BACKLOG)).isZero();
+        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.isEmpty());
     }
 
     @Test

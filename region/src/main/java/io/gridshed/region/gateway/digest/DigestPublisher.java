@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.digest;
 
+import com.google.common.collect.Maps;
 import io.gridshed.api.gateway.proto.Digest;
 import io.gridshed.api.gateway.proto.GatewayServiceGrpc;
 import io.gridshed.api.gateway.proto.ListObservationsRequest;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;

@@ -58,7 +58,8 @@ final class ConnectionTable implements DeviceLink {
         });
     }
 
-    @Nullable DeviceConnection findSubscriber(int deviceIndex) {
+    @Nullable
+    DeviceConnection findSubscriber(int deviceIndex) {
         return subscribers.get(deviceIndex);
     }
 

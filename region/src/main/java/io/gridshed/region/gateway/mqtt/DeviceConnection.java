@@ -157,9 +157,10 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         GatewayShard shard = core.getShard(deviceIndex);
         switch (message) {
             case Uplink.Sync sync -> {
-                Responder<SyncReply> responder = createResponder(
-                        reply -> new Downlink.SyncResponse(sync.requestId(), reply));
-                shard.getRequestQueue().submitTask(() -> shard.handleSync(deviceIndex, sync.request(), table, responder));
+                Responder<SyncReply> responder =
+                        createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
+                shard.getRequestQueue()
+                        .submitTask(() -> shard.handleSync(deviceIndex, sync.request(), table, responder));
             }
             case Uplink.PushResponse response ->
                 shard.getConfirmationQueue()
@@ -168,9 +169,11 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 Responder<UploadReply> responder = createResponder(Downlink.UploadResponse::new);
                 if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
                     BacklogWorker worker = core.getBacklogWorker(deviceIndex);
-                    worker.getRequestQueue().submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
+                    worker.getRequestQueue()
+                            .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
                 } else {
-                    shard.getRequestQueue().submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
+                    shard.getRequestQueue()
+                            .submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
                 }
             }
         }

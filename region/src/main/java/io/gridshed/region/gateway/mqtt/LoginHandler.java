@@ -47,7 +47,10 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        loginTimeout = context.executor().schedule(() -> context.close(), LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Runnable closeChannel = () -> {
+            var _ = context.close();
+        };
+        loginTimeout = context.executor().schedule(closeChannel, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
@@ -70,7 +73,8 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOGGER.debug("Closing the MQTT connection from address={}", context.channel().remoteAddress(), cause);
+        LOGGER.debug(
+                "Closing the MQTT connection from address={}", context.channel().remoteAddress(), cause);
         var _ = context.close();
     }
 

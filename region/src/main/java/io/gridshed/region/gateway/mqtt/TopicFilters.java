@@ -52,7 +52,8 @@ final class TopicFilters {
     private static boolean isWellFormed(List<String> levels) {
         int multiLevelIndex = levels.indexOf("#");
         return (multiLevelIndex < 0 || multiLevelIndex == levels.size() - 1)
-                && levels.stream().allMatch(level -> level.length() == 1 || !(level.contains("#") || level.contains("+")));
+                && levels.stream()
+                        .allMatch(level -> level.length() == 1 || !(level.contains("#") || level.contains("+")));
     }
 
     private static List<String> splitLevels(String topic) {

@@ -3,7 +3,6 @@ package io.gridshed.region.gateway.shard;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SyncRequest;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard knows from each device's last sync with this node, by slot. It holds no keys or addresses. */

@@ -36,7 +36,13 @@ final class UploadBatcher {
     void addUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder, long nowMillis) {
         var upload = new PendingUpload(chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
         if (!isAcceptable(deviceIndex, chunk)) {
-            sendReply(upload, false, nowMillis);
+            // An early retry would be refused again.
+            core.getCounters().increment(GatewayCounter.UPLOADS_REFUSED);
+            sendReply(upload, 0, UploadCredit.NONE);
+            return;
+        }
+        if (pendingCount >= MAX_PENDING_COUNT) {
+            sendOutcome(upload, false, nowMillis);
             return;
         }
         byte[] encoded = chunk.getEncoded();
@@ -64,7 +70,7 @@ final class UploadBatcher {
         for (int sentCount = 0;
                 sentCount < Worker.BATCH_SIZE && !oldest.uploads().isEmpty();
                 sentCount++) {
-            sendReply(oldest.uploads().removeFirst(), isDurable, nowMillis);
+            sendOutcome(oldest.uploads().removeFirst(), isDurable, nowMillis);
             pendingCount--;
         }
         if (oldest.uploads().isEmpty()) {
@@ -75,7 +81,7 @@ final class UploadBatcher {
 
     private boolean isAcceptable(int deviceIndex, ReadingChunk chunk) {
         DeviceRegistry registry = core.getRegistry();
-        return pendingCount < MAX_PENDING_COUNT
+        return sink.canStore(chunk)
                 && (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
                 && (registry.isOwned(deviceIndex) || registry.isOwnedAt(deviceIndex, chunk.getEndMillis() - 1));
@@ -87,7 +93,7 @@ final class UploadBatcher {
         openUploads = new ArrayDeque<>();
     }
 
-    private void sendReply(PendingUpload upload, boolean isDurable, long nowMillis) {
+    private void sendOutcome(PendingUpload upload, boolean isDurable, long nowMillis) {
         UploadCredit credit = UploadCredit.NONE;
         if (priority == ReadingSink.Priority.BACKLOG) {
             credit = isDurable
@@ -99,10 +105,13 @@ final class UploadBatcher {
         } else {
             core.getCounters().increment(GatewayCounter.UPLOADS_DEFERRED);
         }
+        sendReply(upload, isDurable ? upload.readingCount() : 0, credit);
+    }
+
+    private void sendReply(PendingUpload upload, int storedCount, UploadCredit credit) {
         upload.responder()
                 .sendReply(
-                        new UploadReply(
-                                upload.firstIntervalStartMillis(), isDurable ? upload.readingCount() : 0, credit),
+                        new UploadReply(upload.firstIntervalStartMillis(), storedCount, credit),
                         core.getDefaultWriteDeadlineNanos());
     }
 }
