@@ -1,6 +1,5 @@
 package io.gridshed.region;
 
-import com.google.common.collect.Range;
 import com.google.common.io.Closer;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
@@ -49,12 +48,7 @@ public final class RegionNode implements AutoCloseable {
         RegionControl control = RegionControl.start(context, observations);
         closer.register(control::close);
         ResultStore resultStore = ResultStore.open(context);
-        RegionReadings readings = RegionReadings.start(
-                context,
-                control,
-                resultStore,
-                (startMillis, endMillis) ->
-                        resultStore.getRetainedMillis().intersects(Range.closedOpen(startMillis, endMillis)));
+        RegionReadings readings = RegionReadings.start(context, control, resultStore, resultStore);
         closer.register(readings::close);
         RegionResults results =
                 RegionResults.start(context, control, readings.getSource(), readings.getResultsLog(), resultStore);
