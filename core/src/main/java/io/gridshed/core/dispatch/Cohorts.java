@@ -38,10 +38,6 @@ final class Cohorts {
         unreportedCounts[getPeriodIndex(ageMillis)]++;
     }
 
-    Moments getReports(int periodIndex) {
-        return reports[periodIndex];
-    }
-
     /** Returns the reports of the devices that the previous round changed. */
     Moments getNewReports() {
         return newReports;

@@ -5,12 +5,14 @@ import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Per-device views of one event's design and history, in 13 bytes per device. It is derived from the log alone, so a
+ * Per-device views of one event's design and history, in 14 bytes per device. It is derived from the log alone, so a
  * new leader rebuilds it. Not thread-safe.
  */
 final class EventIndex {
@@ -20,11 +22,14 @@ final class EventIndex {
     private final EventDesign design;
     private final Strata strata;
     private final List<KeyedOrder> orders;
-    private final int[] lastChangeIndexes;
-    private final byte[] startCounts;
+
+    // The first round needs none of the per-device arrays, so the first indexChanges allocates them.
+    private byte[] stratumIndexes = {};
+    private int[] lastChangeIndexes = {};
+    private byte[] startCounts = {};
 
     /** Seconds from the survey until each selected device should leave the event, or {@link Integer#MAX_VALUE}. */
-    private final int[] rotationSeconds;
+    private int[] rotationSeconds = {};
 
     private final long creationLogIndex;
     private int indexedChangeCount;
@@ -37,22 +42,22 @@ final class EventIndex {
                 .mapToObj(stratumIndex ->
                         new KeyedOrder(strata.getMembers(stratumIndex), design.getOrderKey(), stratumIndex))
                 .toList();
-        int deviceCount =
-                strata.getCandidates().isEmpty() ? 0 : strata.getCandidates().last() + 1;
-        lastChangeIndexes = new int[deviceCount];
-        startCounts = new byte[deviceCount];
-        rotationSeconds = new int[deviceCount];
     }
 
-    /** Takes in the changes of {@code event} that are new since the last call. */
+    /** Takes in the changes of {@code event}, which must have selected a device, that are new since the last call. */
     void indexChanges(RegionEvent event, RegionState state) {
+        if (stratumIndexes.length == 0) {
+            allocateArrays();
+        }
+        Map<String, Long> limitMillisByProgram = new HashMap<>();
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             change.addedDevices().forEach((int deviceIndex) -> {
                 lastChangeIndexes[deviceIndex] = indexedChangeCount;
                 if (startCounts[deviceIndex]++ == 0) {
-                    long limitMillis = state.getProgram(state.getRegistry().getProgram(deviceIndex))
-                            .getMaxEventDurationMillis();
+                    long limitMillis = limitMillisByProgram.computeIfAbsent(
+                            state.getRegistry().getProgram(deviceIndex),
+                            name -> state.getProgram(name).getMaxEventDurationMillis());
                     rotationSeconds[deviceIndex] = getRotationSeconds(
                             deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
                 }
@@ -98,6 +103,10 @@ final class EventIndex {
         return lastChangeIndexes[deviceIndex];
     }
 
+    int getStratumIndex(int deviceIndex) {
+        return stratumIndexes[deviceIndex];
+    }
+
     int getStartCount(int deviceIndex) {
         return startCounts[deviceIndex];
     }
@@ -105,6 +114,18 @@ final class EventIndex {
     /** Returns whether a selected device is so close to its program's duration limit that it should be replaced. */
     boolean isRotationDue(int deviceIndex, long nowMillis) {
         return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[deviceIndex];
+    }
+
+    private void allocateArrays() {
+        int deviceCount = strata.getCandidates().last() + 1;
+        stratumIndexes = new byte[deviceCount];
+        lastChangeIndexes = new int[deviceCount];
+        startCounts = new byte[deviceCount];
+        rotationSeconds = new int[deviceCount];
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            byte stratumIndex = (byte) i;
+            strata.getMembers(i).forEach((int deviceIndex) -> stratumIndexes[deviceIndex] = stratumIndex);
+        }
     }
 
     private int getRotationSeconds(int deviceIndex, long beginMillis, long limitMillis) {

@@ -1,12 +1,16 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
-import java.util.ArrayList;
+import io.gridshed.core.region.proto.AssignmentCause;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the devices' reports for one round of an event that has selected devices. */
@@ -14,10 +18,13 @@ final class EventSampler {
     /** No round starts a device's curtailment more often than this in one event. */
     private static final int MAXIMUM_START_COUNT = 3;
 
+    private static final double MINIMUM_INITIAL_COHORT_FRACTION = 0.8;
+
     private final RegionEvent event;
     private final EventIndex index;
     private final DeviceReports reports;
     private final DispatchSettings settings;
+    private final BitSet reportingDevices = new BitSet();
 
     EventSampler(RegionEvent event, EventIndex index, DeviceReports reports, DispatchSettings settings) {
         this.event = event;
@@ -28,31 +35,41 @@ final class EventSampler {
 
     /** Returns one sample per stratum. What another event selected is in neither arm, unless this one holds it now. */
     List<StratumSample> sampleStrata(RoaringBitmap selectedByOthers) {
-        RoaringBitmap notControls = RoaringBitmap.or(event.selectedDevices(), selectedByOthers);
-        RoaringBitmap released = RoaringBitmap.andNot(event.selectedDevices(), event.assignedDevices());
-        released.andNot(selectedByOthers);
-        var samples = new ArrayList<StratumSample>();
         Strata strata = index.getStrata();
-        for (int i = 0; i < strata.getStratumCount(); i++) {
-            var sample = new StratumSample(strata.getDeviceType(i), reports, this::getLeaseExpiryMillis, settings);
-            RoaringBitmap members = strata.getMembers(i);
-            RoaringBitmap.andNot(members, notControls)
-                    .forEach((int deviceIndex) -> sample.addControlDevice(deviceIndex));
-            RoaringBitmap.and(members, event.assignedDevices()).forEach((int deviceIndex) -> {
+        List<StratumSample> samples = IntStream.range(0, strata.getStratumCount())
+                .mapToObj(
+                        i -> new StratumSample(strata.getDeviceType(i), reports, this::getLeaseExpiryMillis, settings))
+                .toList();
+        BitSet assigned = BitSetUtil.bitsetOf(event.assignedDevices());
+        BitSet selected = BitSetUtil.bitsetOf(event.selectedDevices());
+        BitSet excluded = BitSetUtil.bitsetOf(selectedByOthers);
+        BitSet initialCohort = BitSetUtil.bitsetOf(findInitialCohort());
+        long initialBeginMillis = getInitialBeginMillis();
+        // One pass in index order reads the observations sequentially. A pass per stratum and arm misses the cache.
+        strata.getCandidates().forEach((int deviceIndex) -> {
+            StratumSample sample = samples.get(index.getStratumIndex(deviceIndex));
+            reportingDevices.set(deviceIndex, reports.isReporting(deviceIndex));
+            if (assigned.get(deviceIndex)) {
                 AssignmentChange change = getLastChange(deviceIndex);
                 sample.addAssignedDevice(deviceIndex, change, getEffectiveMillis(change));
-            });
-            RoaringBitmap.and(members, released)
-                    .forEach((int deviceIndex) -> sample.addReleasedDevice(deviceIndex, getLastChange(deviceIndex)));
-            samples.add(sample);
-        }
+            } else if (excluded.get(deviceIndex)) {
+                return;
+            } else if (selected.get(deviceIndex)) {
+                sample.addReleasedDevice(deviceIndex, getLastChange(deviceIndex));
+            } else {
+                sample.addControlDevice(deviceIndex);
+            }
+            if (initialCohort.get(deviceIndex)) {
+                sample.addInitialCohortDevice(deviceIndex, initialBeginMillis);
+            }
+        });
         return samples;
     }
 
-    /** @param permitted the devices that the event may hold now */
+    /** Call after {@link #sampleStrata}. {@code permitted} holds the devices that the event may hold now. */
     DevicePools findPools(RoaringBitmap permitted) {
-        RoaringBitmap candidates = index.getStrata().getCandidates();
-        RoaringBitmap reporting = Bitmaps.filterBitmap(candidates, reports::isReporting);
+
+        RoaringBitmap reporting = BitSetUtil.bitmapOf(reportingDevices);
         RoaringBitmap available = RoaringBitmap.and(reporting, permitted);
         available.andNot(event.assignedDevices());
 
@@ -87,6 +104,33 @@ final class EventSampler {
                 releasable,
                 rotating,
                 event.selectedDevices());
+    }
+
+    /** Returns when the first selected devices began, or will begin. */
+    long getInitialBeginMillis() {
+        return getEffectiveMillis(getInitialChange());
+    }
+
+    private AssignmentChange getInitialChange() {
+        return Iterables.find(event.changes(), change -> !change.addedDevices().isEmpty());
+    }
+
+    /**
+     * Returns the devices whose response later previews use: those selected first, unless the system itself released
+     * them. Residents who opted out stay in, since they are part of what an event delivers. Once the system has released
+     * many, those residents would be over-represented, and the result is empty.
+     */
+    private RoaringBitmap findInitialCohort() {
+        RoaringBitmap initial = getInitialChange().addedDevices();
+        RoaringBitmap cohort = initial.clone();
+        for (AssignmentChange change : event.changes()) {
+            if (change.cause() != AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT) {
+                cohort.andNot(change.releasedDevices());
+            }
+        }
+        return cohort.getCardinality() >= MINIMUM_INITIAL_COHORT_FRACTION * initial.getCardinality()
+                ? cohort
+                : new RoaringBitmap();
     }
 
     /** Returns the log index at which the target last fell, or 0. An amend overrides the minimum on time. */

@@ -1,6 +1,5 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.ResponseSample;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.region.RegionEvent;
@@ -12,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * For each device type, the shed by time since a curtailment began, relative to the controllable power before it.
- * Each period comes from the newest event that measured it, and otherwise from a conservative default.
+ * Each period comes from the newest event that measured it, and otherwise from a default.
  */
 final class ResponseCurves {
     static final int PERIODS_PER_HOUR = 12;
@@ -22,7 +21,7 @@ final class ResponseCurves {
 
     /** Ratios at hours 0, 1, 2 and so on, linear in between. They follow the physical load model. */
     private static final Map<DeviceType, double[]> DEFAULT_RATIOS = Map.of(
-            DeviceType.THERMOSTAT, new double[] {1, 0.65, 0.2, 0.1},
+            DeviceType.THERMOSTAT, new double[] {1, 0.75, 0.2, 0.1},
             DeviceType.WATER_HEATER, new double[] {1, 0.8, 0.5, 0.2},
             DeviceType.BATTERY, new double[] {1, 1, 0},
             DeviceType.EV_CHARGER, new double[] {1});
@@ -65,29 +64,31 @@ final class ResponseCurves {
         return measured.getValue() * (measuredDefaultRatio > 0 ? defaultRatio / measuredDefaultRatio : 1);
     }
 
-    /** Returns {@code previous} plus the reports of one round. {@code samples} is parallel to the design's strata. */
-    static List<ResponseSample> addReports(
-            List<ResponseSample> previous, EventDesign design, List<StratumSample> samples) {
+    /**
+     * Returns the event's response samples with the reports of one more round.
+     *
+     * @param samples parallel to the strata of the event's design
+     * @param elapsedPeriods whole periods since the event's first devices began
+     */
+    static List<ResponseSample> addReports(RegionEvent event, List<StratumSample> samples, long elapsedPeriods) {
         var totals = new TreeMap<Integer, ResponseSample.Builder>();
-        for (ResponseSample total : previous) {
+        for (ResponseSample total : event.controllerState().getResponseSamplesList()) {
             totals.put(getKey(total.getDeviceType(), total.getPeriodIndex()), total.toBuilder());
         }
-        for (int i = 0; i < samples.size(); i++) {
-            StratumDesign stratum = design.getStrata(i);
+        for (int i = 0; i < samples.size() && elapsedPeriods >= 0 && elapsedPeriods < Cohorts.PERIOD_COUNT; i++) {
+            StratumDesign stratum = event.design().getStrata(i);
             Moments controls = samples.get(i).controlPower;
-            for (int period = 0; period < Cohorts.PERIOD_COUNT && controls.getCount() > 0; period++) {
-                Moments reports = samples.get(i).curtailed.getReports(period);
-                if (reports.getCount() > 0) {
-                    var total = totals.computeIfAbsent(
-                            getKey(stratum.getDeviceType(), period), _ -> ResponseSample.newBuilder());
-                    total.setDeviceType(stratum.getDeviceType())
-                            .setPeriodIndex(period)
-                            .setReportCount(total.getReportCount() + reports.getCount())
-                            .setControllableWatts(
-                                    total.getControllableWatts() + reports.getCount() * stratum.getControllableWatts())
-                            .setShedWatts(total.getShedWatts()
-                                    + reports.getCount() * (controls.getMean() - reports.getMean()));
-                }
+            Moments reports = samples.get(i).initialCohortPower;
+            if (controls.getCount() > 0 && reports.getCount() > 0) {
+                var total = totals.computeIfAbsent(
+                        getKey(stratum.getDeviceType(), (int) elapsedPeriods), _ -> ResponseSample.newBuilder());
+                total.setDeviceType(stratum.getDeviceType())
+                        .setPeriodIndex((int) elapsedPeriods)
+                        .setReportCount(total.getReportCount() + reports.getCount())
+                        .setControllableWatts(
+                                total.getControllableWatts() + reports.getCount() * stratum.getControllableWatts())
+                        .setShedWatts(
+                                total.getShedWatts() + reports.getCount() * (controls.getMean() - reports.getMean()));
             }
         }
         return totals.values().stream().map(ResponseSample.Builder::build).toList();

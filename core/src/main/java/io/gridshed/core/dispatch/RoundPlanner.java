@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.ResponseSample;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.Bitmaps;
@@ -43,7 +44,8 @@ public final class RoundPlanner {
             SupplyCurve supply,
             List<StratumSample> samples,
             List<StratumResponse> responses,
-            Optional<ShedEstimate> estimate) {}
+            Optional<ShedEstimate> estimate,
+            List<ResponseSample> responseSamples) {}
 
     public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
         this(state, observations, settings, new SurveyCache(state));
@@ -115,11 +117,10 @@ public final class RoundPlanner {
 
         RoaringBitmap added = decision.takeAdditions(situation.index());
         RoaringBitmap released = decision.takeReleases(situation.index());
-        EventDesign design = situation.index().getDesign();
+
         controllerState
                 .addAllStratumGains(decision.createGains(released, reports))
-                .addAllResponseSamples(ResponseCurves.addReports(
-                        event.controllerState().getResponseSamplesList(), design, situation.samples()));
+                .addAllResponseSamples(situation.responseSamples());
         var round = RoundEntry.newBuilder()
                 .setEventId(spec.getEventId())
                 .setEventRevision(spec.getRevision())
@@ -131,7 +132,7 @@ public final class RoundPlanner {
                 .setControllerState(controllerState)
                 .setMeasurement(measurement);
         if (event.rounds().isEmpty() || (!hasSelection && !added.isEmpty())) {
-            round.setDesign(design);
+            round.setDesign(situation.index().getDesign());
         }
         return round.build();
     }
@@ -195,7 +196,7 @@ public final class RoundPlanner {
         List<StratumResponse> priors =
                 createPriors(survey.design(), survey.strata(), new ResponseCurves(state.getEvents()));
         SupplyCurve supply = pools.createSupplyCurve(findSelectedByOthers(spec, reports.nowMillis()), priors);
-        return new Situation(index, pools, supply, List.of(), priors, Optional.of(ShedEstimate.ZERO));
+        return new Situation(index, pools, supply, List.of(), priors, Optional.of(ShedEstimate.ZERO), List.of());
     }
 
     private Situation measureSituation(RegionEvent event, DeviceReports reports) {
@@ -205,8 +206,9 @@ public final class RoundPlanner {
         RoaringBitmap selectedByOthers = findSelectedByOthers(spec, design.getSurveyMillis());
         var sampler = new EventSampler(event, index, reports, settings);
         List<StratumSample> samples = sampler.sampleStrata(selectedByOthers);
-        double elapsedHours = (double) Math.max(0, reports.nowMillis() - RoundSchedule.getBeginMillis(spec))
-                / settings.previewInterval().toMillis();
+        long elapsedMillis = reports.nowMillis() - sampler.getInitialBeginMillis();
+        double elapsedHours =
+                (double) Math.max(0, elapsedMillis) / settings.previewInterval().toMillis();
         List<StratumResponse> responses = IntStream.range(0, samples.size())
                 .mapToObj(i -> StratumResponse.measureResponse(
                         design.getStrata(i), event.controllerState().getStratumGains(i), samples.get(i), elapsedHours))
@@ -220,7 +222,9 @@ public final class RoundPlanner {
                 pools.createSupplyCurve(selectedByOthers, responses),
                 samples,
                 responses,
-                ShedEstimate.combineStrata(samples, responses));
+                ShedEstimate.combineStrata(samples, responses),
+                ResponseCurves.addReports(
+                        event, samples, Math.floorDiv(elapsedMillis, ResponseCurves.getPeriodMillis(settings))));
     }
 
     private EventIndex getIndex(RegionEvent event) {

@@ -26,6 +26,9 @@ final class StratumSample {
     /** Reports that contradict the desired state. They count as they are, and are not used for imputation. */
     final Moments deviatingPower = new Moments();
 
+    /** Reports of the devices that began with the event, whether they still comply or not. */
+    final Moments initialCohortPower = new Moments();
+
     final Moments reportAgeMillis = new Moments();
     int treatedCount;
     int reportingTreatedCount;
@@ -58,6 +61,16 @@ final class StratumSample {
             controlPower.addValue(powerWatts);
             controllablePower.addValue(DeviceReports.getControllableWatts(
                     type, reports.registry().getRatedWatts(deviceIndex), powerWatts));
+        }
+    }
+
+    /** Counts the device's report if it is recent and was taken after {@code beginMillis}. */
+    void addInitialCohortDevice(int deviceIndex, long beginMillis) {
+        long measurement = reports.observations().getMeasurement(deviceIndex);
+        if (reports.isRecent(measurement)
+                && (PowerMeasurement.isCurtailed(measurement)
+                        || PowerMeasurement.getTimeMillis(measurement) > beginMillis + START_TOLERANCE_MILLIS)) {
+            initialCohortPower.addValue(PowerMeasurement.getPowerWatts(measurement));
         }
     }
 

@@ -1,0 +1,185 @@
+package io.gridshed.simulator.dispatch;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventSpec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Runs regions in simulated time under a minimal center, and records the truth. Times count seconds from the origin. */
+final class ClosedLoop {
+    static final int SAMPLE_SECONDS = 10;
+    static final Map<String, Double> FOUR_REGIONS =
+            ImmutableMap.of("north", 0.36, "south", 0.30, "east", 0.21, "west", 0.13);
+    static final Map<String, Double> ONE_REGION = Map.of("north", 1.0);
+
+    private static final long DAY_MILLIS = 86_400_000;
+
+    record Truth(double shedWattHours, double shedWatts) {}
+
+    /** The state after each {@link #SAMPLE_SECONDS}. {@code reportedWatts} is NaN unless every region measured then. */
+    record Sample(int timeSeconds, Truth truth, double reportedWatts, double standardErrorWatts) {}
+
+    final Map<String, LoopRegion> regions = new LinkedHashMap<>();
+    final List<Sample> samples = new ArrayList<>();
+
+    private final Map<String, EventSpec> specs = new TreeMap<>();
+    private long originMillis = 1_800_000_000_000L;
+    private int timeSeconds;
+
+    ClosedLoop(LoopFleet fleet, Map<String, Double> regionFractions, int deviceCount, long seed) {
+        DispatchSettings settings =
+                DispatchSettings.DEFAULT.scaleByTimeFactor(fleet.behavior().timeFactor());
+        int firstDeviceNumber = 0;
+        for (var region : regionFractions.entrySet()) {
+            int regionDeviceCount = (int) Math.round(deviceCount * region.getValue());
+            regions.put(
+                    region.getKey(),
+                    new LoopRegion(
+                            region.getKey(),
+                            fleet,
+                            settings,
+                            firstDeviceNumber,
+                            regionDeviceCount,
+                            seed,
+                            originMillis));
+            firstDeviceNumber += regionDeviceCount;
+        }
+        recordSample();
+    }
+
+    /** Returns a specification whose restore window is a tenth of its length. */
+    EventSpec.Builder createSpec(String eventId, double targetWatts, int startSeconds, int endSeconds) {
+        return EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setTargetWatts(Math.round(targetWatts))
+                .setStartMillis(originMillis + startSeconds * 1000L)
+                .setEndMillis(originMillis + endSeconds * 1000L)
+                .setRestoreWindowMillis((endSeconds - startSeconds) * 100L);
+    }
+
+    Map<String, CapacityQuote> quoteCapacity(EventSpec spec) {
+        return new TreeMap<>(
+                Maps.transformValues(regions, region -> region.planner.quoteCapacity(spec, getNowMillis())));
+    }
+
+    void submitEvent(EventSpec.Builder spec) {
+        deliverSpec(
+                spec,
+                RegionShares.splitTarget(
+                        spec.getTargetWatts(),
+                        Maps.transformValues(quoteCapacity(spec.build()), CapacityQuote::getCapacityWatts)));
+    }
+
+    void amendTarget(String eventId, double targetWatts) {
+        EventSpec.Builder spec = specs.get(eventId).toBuilder().setTargetWatts(Math.round(targetWatts));
+        deliverSpec(
+                spec,
+                RegionShares.splitTarget(
+                        spec.getTargetWatts(),
+                        Maps.transformValues(
+                                regions,
+                                region ->
+                                        getMeasurement(region.getEvent(eventId)).getCapacityWatts())));
+    }
+
+    void cancelEvent(String eventId, int rampSeconds) {
+        deliverSpec(
+                specs.get(eventId).toBuilder().setIsCancelled(true).setCancelRampMillis(rampSeconds * 1000L),
+                Maps.transformValues(regions, _ -> 0L));
+    }
+
+    void runUntil(int untilSeconds) {
+        while (timeSeconds < untilSeconds) {
+            regions.values().parallelStream().forEach(LoopRegion::runTick);
+            timeSeconds++;
+            // Rounds run one tick after a request at a multiple of SAMPLE_SECONDS.
+            if (timeSeconds % SAMPLE_SECONDS == 1) {
+                recordSample();
+            } else if (timeSeconds % SAMPLE_SECONDS == 0) {
+                List.copyOf(specs.values()).forEach(this::rebalanceShares);
+            }
+        }
+    }
+
+    /** Skips to the same time on the next day, with fresh appliances. */
+    void startNextDay(long seed) {
+        originMillis += DAY_MILLIS;
+        timeSeconds = 0;
+        samples.clear();
+        specs.clear();
+        regions.values().parallelStream().forEach(region -> region.startDay(seed, originMillis));
+        recordSample();
+    }
+
+    /** Returns the mean true shed between the samples that follow two multiples of {@link #SAMPLE_SECONDS}. */
+    double getTrueShedWatts(int fromSeconds, int toSeconds) {
+        double wattHours = getSample(toSeconds).truth().shedWattHours()
+                - getSample(fromSeconds).truth().shedWattHours();
+        return wattHours * 3600 / (toSeconds - fromSeconds);
+    }
+
+    Sample getSample(int seconds) {
+        return samples.get(seconds / SAMPLE_SECONDS + 1);
+    }
+
+    Stream<LoopDevice> streamDevices() {
+        return regions.values().stream().flatMap(region -> region.devices.stream());
+    }
+
+    long getNowMillis() {
+        return originMillis + timeSeconds * 1000L;
+    }
+
+    static RoundMeasurement getMeasurement(RegionEvent event) {
+        return event.rounds().isEmpty()
+                ? RoundMeasurement.getDefaultInstance()
+                : event.rounds().getLast().measurement();
+    }
+
+    private void rebalanceShares(EventSpec spec) {
+        RegionShares.rebalanceShares(Maps.transformValues(regions, region -> {
+                    RegionEvent event = region.getEvent(spec.getEventId());
+                    return new RegionShares.RegionLoad(
+                            event.getSpec().getTargetWatts(),
+                            getMeasurement(event).getCapacityWatts(),
+                            event.isRunning() && !event.rounds().isEmpty());
+                }))
+                .ifPresent(shares -> deliverSpec(spec.toBuilder(), shares));
+    }
+
+    private void deliverSpec(EventSpec.Builder spec, Map<String, Long> shares) {
+        specs.put(spec.getEventId(), spec.setRevision(spec.getRevision() + 1).build());
+        shares.forEach((region, shareWatts) -> regions.get(region)
+                .deliverSpec(spec.clone().setTargetWatts(shareWatts).build()));
+    }
+
+    private void recordSample() {
+        List<Truth> truths =
+                regions.values().parallelStream().map(LoopRegion::measureTruth).toList();
+        double reportedWatts = 0;
+        double variance = 0;
+        for (LoopRegion region : regions.values()) {
+            for (String eventId : specs.keySet()) {
+                RoundMeasurement measurement = getMeasurement(region.getEvent(eventId));
+                reportedWatts += measurement.hasShedWatts() && measurement.getTimeMillis() == getNowMillis()
+                        ? measurement.getShedWatts()
+                        : Double.NaN;
+                variance += measurement.getStandardErrorWatts() * measurement.getStandardErrorWatts();
+            }
+        }
+        var truth = new Truth(
+                truths.stream().mapToDouble(Truth::shedWattHours).sum(),
+                truths.stream().mapToDouble(Truth::shedWatts).sum());
+        samples.add(new Sample(timeSeconds, truth, reportedWatts, Math.sqrt(variance)));
+    }
+}

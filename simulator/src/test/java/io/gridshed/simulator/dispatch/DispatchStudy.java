@@ -1,0 +1,210 @@
+package io.gridshed.simulator.dispatch;
+
+import com.google.common.math.Quantiles;
+import com.google.common.math.Stats;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Prints the closed-loop figures of docs/dispatch.md, which gives the command line. */
+final class DispatchStudy {
+    private static final Map<String, LoopFleet> FLEETS =
+            Map.of("physical", LoopFleet.PHYSICAL, "statistical", LoopFleet.STATISTICAL, "peak", LoopFleet.PEAK_EVENT);
+
+    private DispatchStudy() {}
+
+    /** Arguments: STUDY FLEET DEVICE_COUNT, and for the study {@code hold} also SEED_COUNT DISTURBANCE FEEDBACK. */
+    static void main(String[] arguments) {
+        LoopFleet fleet = FLEETS.get(arguments[1]);
+        int deviceCount = Integer.parseInt(arguments[2]);
+        System.out.println(String.join(" ", arguments));
+        switch (arguments[0]) {
+            case "hold" ->
+                studyHold(
+                        fleet,
+                        deviceCount,
+                        Integer.parseInt(arguments[3]),
+                        LongHold.Disturbance.valueOf(arguments[4].toUpperCase(Locale.ROOT)),
+                        Feedback.valueOf(arguments[5].toUpperCase(Locale.ROOT)));
+            case "season" -> studySeason(fleet, deviceCount);
+            case "preview" -> studyPreview(fleet, deviceCount);
+            case "first-round" -> studyFirstRound(fleet, deviceCount);
+            default -> throw new IllegalArgumentException("Unknown study=" + arguments[0]);
+        }
+    }
+
+    private static void studyHold(
+            LoopFleet fleet, int deviceCount, int seedCount, LongHold.Disturbance disturbance, Feedback feedback) {
+        var minuteErrors = new ArrayList<Double>();
+        var reportErrors = new ArrayList<Double>();
+        var reportScores = new ArrayList<Double>();
+        for (int seed = 1; seed <= seedCount; seed++) {
+            LongHold run =
+                    LongHold.runTimeline(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed, disturbance, feedback);
+            minuteErrors.addAll(run.minuteErrors());
+            reportErrors.addAll(run.reportErrors());
+            reportScores.addAll(run.reportScores());
+            System.out.printf(
+                    "seed %d: minute errors %% %s; restore step %.1f%%; comfort violations %d; devices by starts %s%n",
+                    seed,
+                    formatPercents(run.minuteErrors()),
+                    100 * run.largestRestoreStep(),
+                    run.loop()
+                            .streamDevices()
+                            .filter(device -> device.appliance.hasViolatedComfort())
+                            .count(),
+                    run.loop()
+                            .streamDevices()
+                            .collect(Collectors.groupingBy(
+                                    device -> device.startCount, TreeMap::new, Collectors.counting())));
+        }
+        System.out.printf(
+                "minutes %d: within 2%% %.1f%%, within 5%% %.1f%%, p95 %.2f%%, bias %.2f%%; reports: p95 %.2f%%, bias %.2f%%, coverage %.1f%%%n",
+                minuteErrors.size(),
+                getPercentWithin(minuteErrors, 0.02),
+                getPercentWithin(minuteErrors, 0.05),
+                getP95Percent(minuteErrors),
+                100 * Stats.meanOf(minuteErrors),
+                getP95Percent(reportErrors),
+                100 * Stats.meanOf(reportErrors),
+                getPercentWithin(reportScores, 1.96));
+    }
+
+    /** Runs 15 daily events of 3 appliance hours under a program of at most 6 events of 2 hours. */
+    private static void studySeason(LoopFleet fleet, int deviceCount) {
+        var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
+        var program = Program.newBuilder()
+                .setName(LoopRegion.PROGRAM)
+                .setMaxEventsPerSeason(6)
+                .setMaxEventDurationMillis(1_200_000)
+                .setMinRestMillis(7_200_000);
+        loop.regions
+                .values()
+                .forEach(
+                        region -> region.applyChange(RegistryChange.newBuilder().setPutProgram(program)));
+        List<LoopDevice> devices = loop.streamDevices().toList();
+        var eventCounts = new int[devices.size()];
+        var minuteErrors = new ArrayList<Double>();
+        long longestMillis = 0;
+        double targetWatts = 80.0 * deviceCount;
+        for (int day = 1; day <= 15; day++) {
+            loop.startNextDay(day);
+            loop.runUntil(30);
+            loop.submitEvent(loop.createSpec("E" + day, targetWatts, 120, 1920));
+            loop.runUntil(2140);
+            IntStream.range(5, 32)
+                    .forEach(minute ->
+                            minuteErrors.add(loop.getTrueShedWatts(60 * minute, 60 * minute + 60) / targetWatts - 1));
+            System.out.printf(
+                    "day %d: minute errors %% %s%n",
+                    day, formatPercents(minuteErrors.subList(minuteErrors.size() - 27, minuteErrors.size())));
+            for (int i = 0; i < eventCounts.length; i++) {
+                eventCounts[i] += Math.min(1, devices.get(i).startCount);
+                longestMillis = Math.max(longestMillis, devices.get(i).curtailedMillis);
+            }
+        }
+        System.out.printf(
+                "longest curtailment %d ms; minutes within 2%% %.1f%%, within 5%% %.1f%%%n",
+                longestMillis, getPercentWithin(minuteErrors, 0.02), getPercentWithin(minuteErrors, 0.05));
+        for (DeviceType type : DeviceType.ALL) {
+            System.out.printf(
+                    "%s, online devices by events: %s%n",
+                    type.getExternalName(),
+                    IntStream.range(0, eventCounts.length)
+                            .filter(i -> devices.get(i).isOnline && fleet.drawDeviceType(1, i) == type)
+                            .boxed()
+                            .collect(Collectors.groupingBy(i -> eventCounts[i], TreeMap::new, Collectors.counting())));
+        }
+    }
+
+    /** Previews and then requests everything on days 1, 2 and 4. Day 3 has an ordinary event, to learn from. */
+    private static void studyPreview(LoopFleet fleet, int deviceCount) {
+        var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
+        for (int day = 1; day <= 4; day++) {
+            loop.startNextDay(day);
+            loop.runUntil(30);
+            EventSpec.Builder spec = loop.createSpec("E" + day, (day == 3 ? 80.0 : 1e5) * deviceCount, 30, 1830);
+            Collection<CapacityQuote> quotes = loop.quoteCapacity(spec.build()).values();
+            loop.submitEvent(spec);
+            loop.runUntil(2040);
+            for (int hour = 0; hour < 3 && day != 3; hour++) {
+                int hourIndex = hour;
+                double previewWatts = quotes.stream()
+                        .mapToDouble(quote -> quote.getHourlyCapacityWatts(hourIndex))
+                        .sum();
+                double deliveredWatts = loop.getTrueShedWatts(30 + 600 * hour, 630 + 600 * hour);
+                System.out.printf(
+                        "day %d hour %d: preview %.1f MW, delivered %.1f MW, error %.1f%%%n",
+                        day,
+                        hour + 1,
+                        previewWatts / 1e6,
+                        deliveredWatts / 1e6,
+                        100 * (previewWatts / deliveredWatts - 1));
+            }
+        }
+    }
+
+    /** Times the first quote and round of this JVM, after the preparation that the round scheduler does. */
+    private static void studyFirstRound(LoopFleet fleet, int deviceCount) {
+        var loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, 1);
+        LoopRegion region = loop.regions.get("north");
+        loop.runUntil(30);
+        long startNanos = System.nanoTime();
+        region.planner.refreshSurvey(loop.getNowMillis());
+        long coldSurveyNanos = System.nanoTime() - startNanos;
+        for (int i = 0; i < 3; i++) {
+            region.planner.warmUp(loop.getNowMillis());
+        }
+        startNanos = System.nanoTime();
+        region.planner.refreshSurvey(loop.getNowMillis());
+        long surveyNanos = System.nanoTime() - startNanos;
+        double targetWatts = 90.0 * deviceCount;
+        EventSpec spec =
+                loop.createSpec("E1", targetWatts, 30, 3630).setRevision(1).build();
+        startNanos = System.nanoTime();
+        loop.quoteCapacity(spec);
+        long quoteNanos = System.nanoTime() - startNanos;
+        region.deliverSpec(spec);
+        startNanos = System.nanoTime();
+        int byteCount = region.planner
+                .planRound(region.getEvent("E1"), loop.getNowMillis(), 1)
+                .getSerializedSize();
+        long roundNanos = System.nanoTime() - startNanos;
+        System.out.printf(
+                "survey %.1f ms cold, %.1f ms again; quote %.1f ms; first round %.1f ms, %d bytes%n",
+                coldSurveyNanos / 1e6, surveyNanos / 1e6, quoteNanos / 1e6, roundNanos / 1e6, byteCount);
+        loop.runUntil(91);
+        startNanos = System.nanoTime();
+        region.planner.planRound(region.getEvent("E1"), loop.getNowMillis(), 1);
+        System.out.printf(
+                "later round %.1f ms; first round selected %d and shed %.1f%% of the target%n",
+                (System.nanoTime() - startNanos) / 1e6,
+                region.getEvent("E1").rounds().getFirst().assignedCount(),
+                100 * loop.getSample(40).truth().shedWatts() / targetWatts);
+    }
+
+    private static String formatPercents(List<Double> values) {
+        return values.stream().map(value -> "%.1f".formatted(100 * value)).collect(Collectors.joining(" "));
+    }
+
+    private static double getPercentWithin(List<Double> values, double limit) {
+        return 100.0 * values.stream().filter(value -> Math.abs(value) <= limit).count() / values.size();
+    }
+
+    private static double getP95Percent(List<Double> values) {
+        return 100
+                * Quantiles.percentiles()
+                        .index(95)
+                        .compute(values.stream().map(Math::abs).toList());
+    }
+}

@@ -1,0 +1,232 @@
+package io.gridshed.simulator.dispatch;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.RoundPlanner;
+import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionListener;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.appliance.ApplianceModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One region in simulated time: the real state machine and planner, and appliances behind a lossy link. A command
+ * arrives in the next one-second tick unless it is lost, and each device reports once per keepalive interval.
+ */
+final class LoopRegion {
+    static final String PROGRAM = "residential";
+    static final int FEEDER_COUNT = 10;
+
+    private static final int KEEPALIVE_SECONDS = 25;
+    private static final double LOSS_PROBABILITY = 0.1;
+    private static final double OFFLINE_FRACTION = 0.05;
+    private static final int ENROLLMENT_BATCH_SIZE = 20_000;
+
+    final String name;
+    final RegionStateMachine state = new RegionStateMachine();
+    final List<LoopDevice> devices = new ArrayList<>();
+    final SplittableRandom random;
+    RoundPlanner planner;
+    Feedback feedback = Feedback.CONTROL_GROUP;
+
+    private final LoopFleet fleet;
+    private final DispatchSettings settings;
+    private final int firstDeviceNumber;
+    private final RoaringBitmap commandedDevices = new RoaringBitmap();
+    private final LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
+    private DeviceObservations observations = new DeviceObservations();
+    private RoaringBitmap undeliveredDevices = new RoaringBitmap();
+    private long nowMillis;
+    private long logIndex;
+    private long centerSequence;
+
+    LoopRegion(
+            String name,
+            LoopFleet fleet,
+            DispatchSettings settings,
+            int firstDeviceNumber,
+            int deviceCount,
+            long seed,
+            long originMillis) {
+        this.name = name;
+        this.fleet = fleet;
+        this.settings = settings;
+        this.firstDeviceNumber = firstDeviceNumber;
+        random = new SplittableRandom(seed * 31 + name.hashCode());
+        nowMillis = originMillis;
+        planner = new RoundPlanner(state, observations, settings);
+        applyEntry(createEntry().setInitializeCellId(name));
+        applyChange(RegistryChange.newBuilder()
+                .setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(1)));
+        enrollDevices(deviceCount, seed);
+        state.addListener(new RegionListener() {
+            @Override
+            public void handleShadowChange(RoaringBitmap deviceIndexes) {
+                undeliveredDevices.or(deviceIndexes);
+                commandedDevices.or(deviceIndexes);
+            }
+        });
+    }
+
+    void deliverSpec(EventSpec spec) {
+        applyEntry(createEntry().setEventSpec(spec));
+    }
+
+    void applyChange(RegistryChange.Builder change) {
+        applyEntry(createEntry().setRegistryChange(change.setCenterSequence(++centerSequence)));
+    }
+
+    RegionEvent getEvent(String eventId) {
+        return state.findEvent(eventId).orElseThrow();
+    }
+
+    /** Discards the planner's caches, as a change of leader does, and after a restart the observations too. */
+    void replaceLeader(boolean isRestarted) {
+        observations = isRestarted ? new DeviceObservations() : observations;
+        planner = new RoundPlanner(state, observations, settings);
+    }
+
+    /** Skips to {@code originMillis} and gives every device a fresh appliance and no opt-out. */
+    void startDay(long seed, long originMillis) {
+        ApplianceModel model = fleet.createModel(seed, originMillis);
+        nowMillis = originMillis;
+        commandedDevices.clear();
+        for (int deviceIndex = 0; deviceIndex < devices.size(); deviceIndex++) {
+            LoopDevice device = devices.get(deviceIndex);
+            device.advanceTo(Math.min(originMillis, state.getLoggedTimeMillis()));
+            device.appliance = model.createAppliance(
+                    firstDeviceNumber + deviceIndex, state.getRegistry().getDeviceType(deviceIndex));
+            device.startCount = 0;
+            device.curtailedMillis = 0;
+            if (device.isOptedOut) {
+                setOptOut(deviceIndex, false);
+            }
+        }
+    }
+
+    void setOptOut(int deviceIndex, boolean isOptedOut) {
+        LoopDevice device = devices.get(deviceIndex);
+        device.advanceTo(nowMillis);
+        device.isOptedOut = isOptedOut;
+        optOuts.addDeviceIndexes(deviceIndex)
+                .addCounters(++device.optOutCounter)
+                .addIsOptedOut(isOptedOut);
+        undeliveredDevices.add(deviceIndex);
+    }
+
+    void runTick() {
+        nowMillis += 1000;
+        RoaringBitmap pushed = undeliveredDevices;
+        undeliveredDevices = new RoaringBitmap();
+        pushed.forEach((int deviceIndex) -> synchronizeDevice(deviceIndex));
+        for (int i = (int) (nowMillis / 1000 % KEEPALIVE_SECONDS); i < devices.size(); i += KEEPALIVE_SECONDS) {
+            synchronizeDevice(i);
+        }
+        if (optOuts.getCountersCount() > 0) {
+            applyEntry(createEntry().setLocalOptOuts(optOuts.build()));
+            optOuts.clear();
+        }
+        if (state.isWorkDue(nowMillis)) {
+            applyEntry(createEntry().setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        }
+        for (RegionEvent listed : state.getEvents()) {
+            RegionEvent event = getEvent(listed.getEventId());
+            if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
+                applyEntry(createEntry().setRound(planner.planRound(event, nowMillis, random.nextLong())));
+            }
+        }
+    }
+
+    /** Returns the true energy shed since the day began, and the true shed at this instant. */
+    ClosedLoop.Truth measureTruth() {
+        double wattHours = 0;
+        double watts = 0;
+        for (int deviceIndex : commandedDevices.toArray()) {
+            LoopDevice device = devices.get(deviceIndex);
+            device.advanceTo(nowMillis);
+            wattHours += device.appliance.getBaselineEnergyWattHours() - device.appliance.getEnergyWattHours();
+            watts += device.appliance.getBaselinePowerWatts() - device.appliance.getPowerWatts();
+        }
+        return new ClosedLoop.Truth(wattHours, watts);
+    }
+
+    private void synchronizeDevice(int deviceIndex) {
+        LoopDevice device = devices.get(deviceIndex);
+        if (!device.isOnline) {
+            return;
+        }
+        if (random.nextDouble() < LOSS_PROBABILITY) {
+            undeliveredDevices.add(deviceIndex);
+            return;
+        }
+        device.advanceTo(nowMillis);
+        if (device.appliance.isOverridden() && !device.isOptedOut) {
+            setOptOut(deviceIndex, true);
+            device.advanceTo(nowMillis);
+        }
+        if (state.getShadows().getIndex(deviceIndex) > device.appliedIndex) {
+            device.applyState(state.getShadows().getDesiredState(deviceIndex), nowMillis);
+        }
+        boolean isBattery = state.getRegistry().getDeviceType(deviceIndex) == DeviceType.BATTERY;
+        int powerWatts = feedback.getReportedWatts(
+                device,
+                isBattery,
+                nowMillis,
+                Math.round(86_400_000 / fleet.behavior().timeFactor()));
+        observations.recordContact(deviceIndex, nowMillis);
+        observations.recordConfirmation(deviceIndex, device.appliedIndex);
+        observations.recordMeasurement(
+                deviceIndex,
+                PowerMeasurement.packMeasurement(nowMillis, powerWatts, device.isCurtailed),
+                device.appliedIndex);
+    }
+
+    private void enrollDevices(int deviceCount, long seed) {
+        ApplianceModel model = fleet.createModel(seed, nowMillis);
+        var batch = EnrollDevices.newBuilder();
+        for (int deviceNumber = firstDeviceNumber; devices.size() < deviceCount; deviceNumber++) {
+            DeviceType type = fleet.drawDeviceType(seed, deviceNumber);
+            var device = new LoopDevice(
+                    model.createAppliance(deviceNumber, type), model.getEnrolledWatts(deviceNumber, type, name));
+            device.isOnline = random.nextDouble() >= OFFLINE_FRACTION;
+            devices.add(device);
+            batch.addDevices(DeviceRecord.newBuilder()
+                    .setDeviceId("d" + deviceNumber)
+                    .setDeviceType(type.ordinal())
+                    .setRatedWatts(device.ratedWatts)
+                    .setFeeder("f" + deviceNumber % FEEDER_COUNT)
+                    .setProgram(PROGRAM));
+            if (batch.getDevicesCount() == ENROLLMENT_BATCH_SIZE || devices.size() == deviceCount) {
+                applyChange(RegistryChange.newBuilder().setEnrollDevices(batch.build()));
+                batch.clear();
+            }
+        }
+    }
+
+    private ControlEntry.Builder createEntry() {
+        return RegionStateMachine.createEntry(nowMillis);
+    }
+
+    private void applyEntry(ControlEntry.Builder entry) {
+        ControlResult result = state.applyEntry(++logIndex, entry.build());
+        checkState(result.getRejection() == Rejection.REJECTION_NONE, "%s", result.getDetail());
+    }
+}
