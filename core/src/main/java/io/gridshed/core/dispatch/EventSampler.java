@@ -106,6 +106,15 @@ final class EventSampler {
                 event.selectedDevices());
     }
 
+    /** Returns the devices that left since the last round for another reason, such as an opt-out or a displacement. */
+    RoaringBitmap findDepartedDevices() {
+        long lastRoundLogIndex = event.rounds().getLast().change().logIndex();
+        return RoaringBitmap.or(event.changes().reversed().stream()
+                .takeWhile(change -> change.logIndex() > lastRoundLogIndex)
+                .map(AssignmentChange::releasedDevices)
+                .iterator());
+    }
+
     /** Returns when the first selected devices began, or will begin. */
     long getInitialBeginMillis() {
         return getEffectiveMillis(getInitialChange());

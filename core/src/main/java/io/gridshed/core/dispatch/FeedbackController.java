@@ -6,10 +6,13 @@ import io.gridshed.core.dispatch.proto.ControllerState;
  * Decides by how many watts a round should change the shed.
  *
  * <p>It corrects the whole predicted error in one round, and predicts with the commands in flight and with the drift:
- * the rate at which decay, overrides and rebound change the shed between rounds.
+ * the rate at which decay and rebound change the shed between rounds. Opt-outs are known from the log and are kept out of the drift, which would otherwise make it overshoot after a burst of them.
  */
 final class FeedbackController {
     private static final double DRIFT_SMOOTHING = 0.3;
+
+    /** The smoothed drift lags behind the true one, so what it extrapolates is uncertain by this share. */
+    private static final double DRIFT_RELATIVE_ERROR = 0.5;
 
     /** A round that moved this share of the target halves the weight of the next drift sample. */
     private static final double LARGE_ADJUSTMENT_FRACTION = 0.1;
@@ -38,10 +41,13 @@ final class FeedbackController {
             return;
         }
         // After a large adjustment, the surprise is mostly an error in the expected effect of that adjustment.
-        double adjustmentRatio = previous.getAdjustmentWatts() / Math.max(1, LARGE_ADJUSTMENT_FRACTION * targetWatts);
+        double adjustmentRatio = (previous.getAdjustmentWatts() + estimate.departedWatts())
+                / Math.max(1, LARGE_ADJUSTMENT_FRACTION * targetWatts);
         double weight = DRIFT_SMOOTHING / (1 + adjustmentRatio * adjustmentRatio);
-        double surpriseWatts =
-                getPredictedWatts() - previous.getPredictedWatts() - previous.getDriftWattsPerSecond() * elapsedSeconds;
+        double surpriseWatts = getPredictedWatts()
+                + estimate.departedWatts()
+                - previous.getPredictedWatts()
+                - previous.getDriftWattsPerSecond() * elapsedSeconds;
         driftWattsPerSecond = previous.getDriftWattsPerSecond()
                 + weight * surpriseWatts / Math.max(roundIntervalSeconds, elapsedSeconds);
     }
@@ -51,9 +57,18 @@ final class FeedbackController {
         return estimate.shedWatts() + driftWattsPerSecond * estimate.reportAgeSeconds();
     }
 
+    /** Returns the standard error of {@link #getPresentShedWatts}. */
+    double getStandardErrorWatts() {
+        return Math.hypot(
+                estimate.standardErrorWatts(),
+                DRIFT_RELATIVE_ERROR * driftWattsPerSecond * estimate.reportAgeSeconds());
+    }
+
     /** Returns the shed halfway to the next round, if this round sends no command. */
     double getForecastWatts() {
-        return getPresentShedWatts() + estimate.pendingWatts() + driftWattsPerSecond * roundIntervalSeconds / 2;
+        return getPresentShedWatts()
+                + estimate.pendingWatts()
+                + (driftWattsPerSecond * roundIntervalSeconds - estimate.departedWatts()) / 2;
     }
 
     /** Returns the watts to add (positive) or release (negative), or 0 inside the deadband. */

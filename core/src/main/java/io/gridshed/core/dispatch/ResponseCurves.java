@@ -16,7 +16,9 @@ import java.util.TreeMap;
 final class ResponseCurves {
     static final int PERIODS_PER_HOUR = 12;
 
-    private static final int MINIMUM_REPORT_COUNT = 2000;
+    /** A sample is used only if both arms had this many reports. */
+    private static final int MINIMUM_REPORT_COUNT = 300;
+
     private static final int CONSULTED_EVENT_COUNT = 10;
 
     /** Ratios at hours 0, 1, 2 and so on, linear in between. They follow the physical load model. */
@@ -84,7 +86,8 @@ final class ResponseCurves {
                         getKey(stratum.getDeviceType(), (int) elapsedPeriods), _ -> ResponseSample.newBuilder());
                 total.setDeviceType(stratum.getDeviceType())
                         .setPeriodIndex((int) elapsedPeriods)
-                        .setReportCount(total.getReportCount() + reports.getCount())
+                        .setReportCount(
+                                Math.max(total.getReportCount(), Math.min(reports.getCount(), controls.getCount())))
                         .setControllableWatts(
                                 total.getControllableWatts() + reports.getCount() * stratum.getControllableWatts())
                         .setShedWatts(

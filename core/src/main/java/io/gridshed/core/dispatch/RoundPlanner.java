@@ -181,7 +181,7 @@ public final class RoundPlanner {
                 Math.max(0, controller.getForecastWatts() + situation.supply().getCapacityWatts());
         return measurement
                 .setShedWatts(controller.getPresentShedWatts())
-                .setStandardErrorWatts(estimate.standardErrorWatts())
+                .setStandardErrorWatts(controller.getStandardErrorWatts())
                 .setCapacityWatts(capacityWatts)
                 .setShortfallWatts(Math.max(0, spec.getTargetWatts() - capacityWatts))
                 .build();
@@ -216,13 +216,19 @@ public final class RoundPlanner {
         RoaringBitmap permitted = state.findEligibleDevices(spec, reports.nowMillis());
         permitted.andNot(findProtectedControls(spec));
         DevicePools pools = sampler.findPools(permitted);
+        RoaringBitmap departed = sampler.findDepartedDevices();
+        double departedWatts = IntStream.range(0, responses.size())
+                .mapToDouble(i ->
+                        RoaringBitmap.andCardinality(departed, index.getStrata().getMembers(i))
+                                * responses.get(i).releaseWatts())
+                .sum();
         return new Situation(
                 index,
                 pools,
                 pools.createSupplyCurve(selectedByOthers, responses),
                 samples,
                 responses,
-                ShedEstimate.combineStrata(samples, responses),
+                ShedEstimate.combineStrata(samples, responses, departedWatts),
                 ResponseCurves.addReports(
                         event, samples, Math.floorDiv(elapsedMillis, ResponseCurves.getPeriodMillis(settings))));
     }

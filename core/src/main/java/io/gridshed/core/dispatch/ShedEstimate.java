@@ -8,16 +8,23 @@ import java.util.Optional;
  *
  * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
  * @param pendingWatts the expected effect of the commands that have not taken effect yet
+ * @param departedWatts the expected loss from devices that left since the last round without its command
  */
-record ShedEstimate(double shedWatts, double standardErrorWatts, double pendingWatts, double reportAgeSeconds) {
+record ShedEstimate(
+        double shedWatts,
+        double standardErrorWatts,
+        double pendingWatts,
+        double departedWatts,
+        double reportAgeSeconds) {
     /** With a smaller share of the treated arm reporting beside a control group, the shed is unknown. */
     private static final double MINIMUM_COVERAGE = 0.25;
 
     /** The estimate of an event that has selected no device. */
-    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0);
+    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0);
 
     /** Combines the strata, or returns nothing if too few devices report. The two lists are parallel. */
-    static Optional<ShedEstimate> combineStrata(List<StratumSample> samples, List<StratumResponse> responses) {
+    static Optional<ShedEstimate> combineStrata(
+            List<StratumSample> samples, List<StratumResponse> responses, double departedWatts) {
         double shedWatts = 0;
         double variance = 0;
         double pendingWatts = 0;
@@ -53,6 +60,6 @@ record ShedEstimate(double shedWatts, double standardErrorWatts, double pendingW
         return coveredCount < MINIMUM_COVERAGE * treatedCount
                 ? Optional.empty()
                 : Optional.of(new ShedEstimate(
-                        shedWatts, Math.sqrt(variance), pendingWatts, reportAgeMillis.getMean() / 1000));
+                        shedWatts, Math.sqrt(variance), pendingWatts, departedWatts, reportAgeMillis.getMean() / 1000));
     }
 }

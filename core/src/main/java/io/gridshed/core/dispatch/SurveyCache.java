@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SurveyCache {
     /** A survey's lifetime grows with its cost, so a small region is in effect surveyed on every request. */
-    private static final int DEVICES_PER_MILLISECOND_OF_LIFETIME = 100;
+    private static final int DEVICES_PER_MILLISECOND_OF_LIFETIME = 40;
 
-    private static final long MAXIMUM_LIFETIME_MILLIS = 8000;
+    private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
     /** What a survey depends on, apart from the devices' reports and restrictions. */
     private record Inputs(EventScope scope, int deviceCount, long otherEventCount, List<Boolean> canDisplaceByEvent) {}

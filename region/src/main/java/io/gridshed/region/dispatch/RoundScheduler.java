@@ -41,7 +41,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoundScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
     /** Devices report to a restarted cell within this time. An event's candidates are fixed, so it is worth waiting. */

@@ -50,6 +50,16 @@ record LoopFleet(LoadModel loadModel, Map<DeviceType, DeviceTypeSettings> device
     /** The device types of peak-event.yaml with the behavior of long-hold.yaml, decay and rebound. */
     static final LoopFleet STATISTICAL = new LoopFleet(LoadModel.STATISTICAL, PEAK_EVENT_TYPES, PHYSICAL.behavior());
 
+    /** Loads that never switch, so that a few thousand devices give a precise estimate. Shed decays and rebounds. */
+    static final LoopFleet STEADY = new LoopFleet(
+            LoadModel.STATISTICAL,
+            Map.of(
+                    DeviceType.THERMOSTAT, new DeviceTypeSettings(0.6, 1.6, 0.8, 0.03, 1.0),
+                    DeviceType.WATER_HEATER, new DeviceTypeSettings(0.2, 0.4, 0.4, 0.03, 1.0),
+                    DeviceType.BATTERY, new DeviceTypeSettings(0.1, 0, 0.5, 0.03, 1.0),
+                    DeviceType.EV_CHARGER, new DeviceTypeSettings(0.1, 0.6, 0.6, 0.03, 1.0)),
+            PHYSICAL.behavior());
+
     ApplianceModel createModel(long seed, long originMillis) {
         return new ApplianceModel(loadModel, deviceTypes, behavior, null, seed, originMillis);
     }

@@ -137,7 +137,10 @@ final class LoopRegion {
         RoaringBitmap pushed = undeliveredDevices;
         undeliveredDevices = new RoaringBitmap();
         pushed.forEach((int deviceIndex) -> synchronizeDevice(deviceIndex));
-        for (int i = (int) (nowMillis / 1000 % KEEPALIVE_SECONDS); i < devices.size(); i += KEEPALIVE_SECONDS) {
+        // Device indexes say nothing about load, so a contiguous block is as good as a random phase, and faster.
+        int blockSize = Math.ceilDiv(devices.size(), KEEPALIVE_SECONDS);
+        int firstIndex = blockSize * (int) (nowMillis / 1000 % KEEPALIVE_SECONDS);
+        for (int i = firstIndex; i < Math.min(devices.size(), firstIndex + blockSize); i++) {
             synchronizeDevice(i);
         }
         if (optOuts.getCountersCount() > 0) {

@@ -1,0 +1,49 @@
+package io.gridshed.core.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.RegionShares.RegionLoad;
+import java.util.Map;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.DoubleRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+
+class RegionSharesTest {
+    @Property(tries = 200)
+    void sharesSumToTarget(
+            @ForAll @LongRange(max = 100_000_000_000L) long targetWatts,
+            @ForAll @DoubleRange(max = 1e10) double northWatts,
+            @ForAll @DoubleRange(max = 1e10) double southWatts) {
+        Map<String, Long> shares =
+                RegionShares.splitTarget(targetWatts, Map.of("north", northWatts, "south", southWatts, "west", 0.0));
+
+        assertThat(shares.values()).allMatch(share -> share >= 0);
+        assertThat(shares.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(targetWatts);
+    }
+
+    @Test
+    void movesShareFromShortRegionButNotFromCutOffRegion() {
+        var loads = Map.of(
+                "north", new RegionLoad(1000, 500, true),
+                "south", new RegionLoad(1000, 3500, true),
+                "east", new RegionLoad(700, 0, false));
+
+        assertThat(RegionShares.rebalanceShares(loads))
+                .contains(new TreeMap<>(Map.of("north", 250L, "south", 1750L, "east", 700L)));
+    }
+
+    @Test
+    void keepsSharesWhileEveryRegionHasHeadroomOrNoneHas() {
+        assertThat(RegionShares.rebalanceShares(
+                        Map.of("north", new RegionLoad(1000, 1100, true), "south", new RegionLoad(1000, 9000, true))))
+                .isEmpty();
+        assertThat(RegionShares.rebalanceShares(
+                        Map.of("north", new RegionLoad(1000, 100, true), "south", new RegionLoad(1000, 900, true))))
+                .isEmpty();
+        assertThat(RegionShares.rebalanceShares(Map.of("north", new RegionLoad(1000, 100, false))))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,195 @@
+package io.gridshed.region.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.region.control.ControlPlane;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RoundSchedulerTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final int DEVICE_COUNT = 1000;
+    private static final EventSpec SPEC = EventSpec.newBuilder()
+            .setEventId("E1")
+            .setRevision(1)
+            .setTargetWatts(200_000)
+            .setStartMillis(START_MILLIS)
+            .setEndMillis(START_MILLIS + 3_600_000)
+            .build();
+
+    private final InMemoryControlPlane control = new InMemoryControlPlane();
+    private final DeviceObservations observations = new DeviceObservations();
+    private RoundScheduler scheduler;
+
+    @BeforeEach
+    void enrollDevices() {
+        control.applyEntry(control.createEntry().setInitializeCellId("cell"));
+        control.applyEntry(control.createEntry()
+                .setRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(1)
+                        .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1))));
+        var devices = EnrollDevices.newBuilder();
+        for (int i = 0; i < DEVICE_COUNT; i++) {
+            devices.addDevices(DeviceRecord.newBuilder().setDeviceId("d" + i).setRatedWatts(1000));
+        }
+        control.applyEntry(control.createEntry()
+                .setRegistryChange(
+                        RegistryChange.newBuilder().setCenterSequence(2).setEnrollDevices(devices)));
+    }
+
+    @AfterEach
+    void closeScheduler() {
+        scheduler.close();
+    }
+
+    @Test
+    void commitsRoundAtOnceThenPerIntervalAndPerRevision() {
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+
+        control.nowMillis = START_MILLIS + 10_000;
+        awaitRound(2);
+        control.applyEntry(control.createEntry()
+                .setEventSpec(SPEC.toBuilder().setRevision(2).setTargetWatts(300_000)));
+        assertThat(awaitRound(3).assignedDevices().getCardinality()).isEqualTo(300);
+    }
+
+    @Test
+    void followerQuotesButAppendsOnlyOnceItLeads() {
+        control.isLeader = false;
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        awaitSchedulerPasses();
+
+        assertThat(scheduler.quoteCapacity(SPEC).getCapacityWatts()).isEqualTo(850_000);
+        assertThat(getEvent().rounds()).isEmpty();
+        control.isLeader = true;
+        awaitRound(1);
+    }
+
+    @Test
+    void plansRoundAgainAfterFailedAppend() {
+        control.remainingFailureCount.set(2);
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    @Test
+    void restartedLeaderWaitsForReportsBeforeItFixesCandidates() {
+        recordReports(100);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        awaitSchedulerPasses();
+        assertThat(getEvent().rounds()).isEmpty();
+
+        recordReports(DEVICE_COUNT);
+        control.nowMillis = START_MILLIS + 1000;
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    private void startScheduler() {
+        scheduler = RoundScheduler.start(control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
+    }
+
+    private void recordReports(int deviceCount) {
+        for (int i = 0; i < deviceCount; i++) {
+            observations.recordMeasurement(i, PowerMeasurement.packMeasurement(control.nowMillis, 1000, false), 1);
+        }
+    }
+
+    private RegionEvent getEvent() {
+        return control.getState().findEvent("E1").orElseThrow();
+    }
+
+    private RegionEvent awaitRound(int roundNumber) {
+        return await().atMost(Duration.ofSeconds(30))
+                .until(this::getEvent, event -> event.getRoundNumber() == roundNumber);
+    }
+
+    /** Waits until the scheduler has run at least one whole pass. */
+    private void awaitSchedulerPasses() {
+        int expectedCount = control.leaderCheckCount.get() + 2;
+        await().atMost(Duration.ofSeconds(30)).until(() -> control.leaderCheckCount.get() >= expectedCount);
+    }
+
+    private static final class InMemoryControlPlane implements ControlPlane {
+        final AtomicInteger remainingFailureCount = new AtomicInteger();
+        final AtomicInteger leaderCheckCount = new AtomicInteger();
+        volatile long nowMillis = START_MILLIS;
+        volatile boolean isLeader = true;
+        private final RegionStateMachine stateMachine = new RegionStateMachine();
+
+        ControlEntry.Builder createEntry() {
+            return RegionStateMachine.createEntry(nowMillis);
+        }
+
+        synchronized ControlResult applyEntry(ControlEntry.Builder entry) {
+            return stateMachine.applyEntry(stateMachine.getAppliedIndex() + 1, entry.build());
+        }
+
+        @Override
+        public RegionState getState() {
+            return stateMachine;
+        }
+
+        @Override
+        public long getRegionTimeMillis() {
+            return nowMillis;
+        }
+
+        @Override
+        public boolean isClockValid() {
+            return true;
+        }
+
+        @Override
+        public boolean isLeader() {
+            leaderCheckCount.incrementAndGet();
+            return isLeader;
+        }
+
+        @Override
+        public CompletableFuture<Void> startReadBarrier() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+            return remainingFailureCount.getAndDecrement() > 0
+                    ? CompletableFuture.failedFuture(new IOException("No quorum"))
+                    : CompletableFuture.completedFuture(applyEntry(createEntry().setRound(round)));
+        }
+
+        @Override
+        public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+            throw new UnsupportedOperationException("The scheduler reports no opt-outs");
+        }
+    }
+}
