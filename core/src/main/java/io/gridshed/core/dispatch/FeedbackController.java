@@ -18,7 +18,7 @@ final class FeedbackController {
     private static final double LARGE_ADJUSTMENT_FRACTION = 0.1;
 
     private static final double DEADBAND_TARGET_FRACTION = 0.002;
-    private static final double DEADBAND_STANDARD_ERRORS = 0.5;
+    private static final double DEADBAND_STANDARD_ERRORS = 0.25;
 
     /** After a longer gap between rounds, such as an outage, the old drift says nothing. */
     private static final int MAXIMUM_GAP_ROUNDS = 6;

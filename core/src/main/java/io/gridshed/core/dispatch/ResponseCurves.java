@@ -24,7 +24,7 @@ final class ResponseCurves {
     /** Ratios at hours 0, 1, 2 and so on, linear in between. They follow the physical load model. */
     private static final Map<DeviceType, double[]> DEFAULT_RATIOS = Map.of(
             DeviceType.THERMOSTAT, new double[] {1, 0.75, 0.2, 0.1},
-            DeviceType.WATER_HEATER, new double[] {1, 0.8, 0.5, 0.2},
+            DeviceType.WATER_HEATER, new double[] {0.3, 0.6},
             DeviceType.BATTERY, new double[] {1, 1, 0},
             DeviceType.EV_CHARGER, new double[] {1});
 
@@ -49,9 +49,10 @@ final class ResponseCurves {
         return Math.max(1, settings.previewInterval().toMillis() / PERIODS_PER_HOUR);
     }
 
-    /** Returns the ratio just after a curtailment begins. */
+    /** Returns the ratio just after a curtailment begins. Unmeasured, it is 1, so that a first round never overshoots. */
     double getInitialRatio(DeviceType type) {
-        return getRatio(type, 0);
+        TreeMap<Integer, Double> ratios = measuredRatios.get(type);
+return ratios == null ? 1 : ratios.getOrDefault(0, 1.0);
     }
 
     /** Returns the ratio in one period. After the last measured period it decays as the default does. */

@@ -15,8 +15,8 @@ final class PhysicalWaterHeater extends Appliance {
     private static final double BUILT_IN_MINIMUM_CELSIUS = 40;
     private static final double HISTORY_SLOTS_PER_HOUR = 4;
 
-    /** A curtailed heater reheats from this far above the limit, which covers a mean draw from the smallest tank. */
-    private static final double COMFORT_MARGIN_CELSIUS = 2.5;
+    /** A curtailed heater keeps enough heat above its limit for a draw of this size, without counting its element. */
+    private static final double RESERVE_DRAW_LITERS = 60;
 
     private static final double CURTAILED_DEADBAND_CELSIUS = 1;
 
@@ -64,9 +64,12 @@ final class PhysicalWaterHeater extends Appliance {
         double onCelsius = setpointCelsius - DEADBAND_CELSIUS;
         double offCelsius = setpointCelsius;
         if (getActiveAction() != null) {
-            double reheatCelsius = getMinimumCelsius() + COMFORT_MARGIN_CELSIUS;
-            onCelsius = Math.min(onCelsius, reheatCelsius);
-            offCelsius = Math.min(offCelsius, reheatCelsius + CURTAILED_DEADBAND_CELSIUS);
+            double reheatCelsius = INLET_CELSIUS + (getMinimumCelsius() - INLET_CELSIUS) * Math.exp(RESERVE_DRAW_LITERS / volumeLiters);
+// A tank whose own thermostat already falls below that reserve has nothing to spare.
+if (reheatCelsius < onCelsius) {
+ onCelsius = reheatCelsius;
+ offCelsius = reheatCelsius + CURTAILED_DEADBAND_CELSIUS;
+}
         }
         return switchElement(actual, onCelsius, offCelsius);
     }
