@@ -52,7 +52,7 @@ final class ResponseCurves {
     /** Returns the ratio just after a curtailment begins. Unmeasured, it is 1, so that a first round never overshoots. */
     double getInitialRatio(DeviceType type) {
         TreeMap<Integer, Double> ratios = measuredRatios.get(type);
-return ratios == null ? 1 : ratios.getOrDefault(0, 1.0);
+        return ratios == null ? 1 : ratios.getOrDefault(0, 1.0);
     }
 
     /** Returns the ratio in one period. After the last measured period it decays as the default does. */

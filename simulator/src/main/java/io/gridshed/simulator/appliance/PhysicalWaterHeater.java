@@ -64,12 +64,13 @@ final class PhysicalWaterHeater extends Appliance {
         double onCelsius = setpointCelsius - DEADBAND_CELSIUS;
         double offCelsius = setpointCelsius;
         if (getActiveAction() != null) {
-            double reheatCelsius = INLET_CELSIUS + (getMinimumCelsius() - INLET_CELSIUS) * Math.exp(RESERVE_DRAW_LITERS / volumeLiters);
-// A tank whose own thermostat already falls below that reserve has nothing to spare.
-if (reheatCelsius < onCelsius) {
- onCelsius = reheatCelsius;
- offCelsius = reheatCelsius + CURTAILED_DEADBAND_CELSIUS;
-}
+            double reheatCelsius = INLET_CELSIUS
+                    + (getMinimumCelsius() - INLET_CELSIUS) * Math.exp(RESERVE_DRAW_LITERS / volumeLiters);
+            // A tank whose own thermostat already falls below that reserve has nothing to spare.
+            if (reheatCelsius < onCelsius) {
+                onCelsius = reheatCelsius;
+                offCelsius = reheatCelsius + CURTAILED_DEADBAND_CELSIUS;
+            }
         }
         return switchElement(actual, onCelsius, offCelsius);
     }

@@ -106,27 +106,29 @@ class ApplianceTest {
     }
 
     /** A draw beyond the reserve can still cross the limit, so the share is small but not zero. */
-@Test
-void curtailedWaterHeaterRarelyRunsColderThanLimitWhenItsBaselineDoesNot() {
- List<Appliance> fleet = startCurtailments(createPhysical(DeviceType.WATER_HEATER, 5000), new Action.WaterHeaterShed());
- int crossingCount = 0;
- for (Appliance appliance : fleet) {
-  var heater = (PhysicalWaterHeater) appliance;
-  double lowestCelsius = 100;
-  double lowestBaselineCelsius = 100;
-  for (int minute = 1; minute <= 180; minute++) {
-   heater.advanceTo(ORIGIN_MILLIS + minute * 60_000L);
-   lowestCelsius = Math.min(lowestCelsius, heater.getCelsius());
-   lowestBaselineCelsius = Math.min(lowestBaselineCelsius, heater.getBaselineCelsius());
-  }
-  crossingCount += lowestCelsius < 40 && lowestBaselineCelsius >= 40 ? 1 : 0;
- }
+    @Test
+    void curtailedWaterHeaterRarelyRunsColderThanLimitWhenItsBaselineDoesNot() {
+        List<Appliance> fleet =
+                startCurtailments(createPhysical(DeviceType.WATER_HEATER, 5000), new Action.WaterHeaterShed());
+        int crossingCount = 0;
+        for (Appliance appliance : fleet) {
+            var heater = (PhysicalWaterHeater) appliance;
+            double lowestCelsius = 100;
+            double lowestBaselineCelsius = 100;
+            for (int minute = 1; minute <= 180; minute++) {
+                heater.advanceTo(ORIGIN_MILLIS + minute * 60_000L);
+                lowestCelsius = Math.min(lowestCelsius, heater.getCelsius());
+                lowestBaselineCelsius = Math.min(lowestBaselineCelsius, heater.getBaselineCelsius());
+            }
+            crossingCount += lowestCelsius < 40 && lowestBaselineCelsius >= 40 ? 1 : 0;
+        }
 
- assertThat(crossingCount).isLessThan(fleet.size() / 400);
- assertThat(getMean(fleet, ApplianceTest::getShedWattHours)).isGreaterThan(300);
-}
+        assertThat(crossingCount).isLessThan(fleet.size() / 400);
+        assertThat(getMean(fleet, ApplianceTest::getShedWattHours)).isGreaterThan(300);
+    }
 
-@Test void batteryStopsAtRequestedReserve() {
+    @Test
+    void batteryStopsAtRequestedReserve() {
         Appliance battery = createPhysical(DeviceType.BATTERY, 1).getFirst();
         battery.startCurtailment(new Action.BatteryDischarge(3000), new ComfortLimit(600, 0));
         assertThat(battery.getPowerWatts()).isEqualTo(-3000);
