@@ -64,6 +64,7 @@ public final class RegionNode implements AutoCloseable {
         closer.register(RpcServer.start(context.node(), context.secrets(), services)::close);
 
         List<Route> routes = new ArrayList<>(results.getRoutes());
+        routes.addAll(control.createRoutes());
         Map<String, ReplicatedLog> logs = Map.of(
                 LogKind.CONTROL.getLogName(),
                 control.getLog(),

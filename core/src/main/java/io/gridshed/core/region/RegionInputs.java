@@ -33,7 +33,7 @@ public final class RegionInputs {
 
     public static void checkDeviceRecord(DeviceRecord device) {
         checkId("device_id", device.getDeviceId());
-        checkRange("device_type", device.getDeviceType(), 0, DeviceType.ALL.size() - 1);
+        checkDeviceType(device.getDeviceType());
         checkRange("rated_watts", device.getRatedWatts(), 0, Integer.MAX_VALUE);
         Limits.checkIdentifier("home_id", device.getHomeId());
         Limits.checkIdentifier("substation", device.getSubstation());
@@ -56,6 +56,7 @@ public final class RegionInputs {
         checkRange("end_millis", spec.getEndMillis(), spec.getStartMillis(), MAX_TIME_MILLIS);
         checkDuration("restore_window_millis", spec.getRestoreWindowMillis());
         checkDuration("ramp_in_millis", spec.getRampInMillis());
+        spec.getScope().getDeviceTypesList().forEach(RegionInputs::checkDeviceType);
         checkActions(spec.getActions());
     }
 
@@ -138,6 +139,10 @@ public final class RegionInputs {
             case REMOVE_RESTRICTIONS -> {}
             case ACTION_NOT_SET -> throw new IllegalArgumentException("The local action is empty");
         }
+    }
+
+    private static void checkDeviceType(int deviceType) {
+        checkRange("device_type", deviceType, 0, DeviceType.ALL.size() - 1);
     }
 
     private static void checkActions(ActionSettings actions) {

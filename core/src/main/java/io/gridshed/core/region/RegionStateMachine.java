@@ -173,6 +173,16 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
     }
 
+    /** Streams the restrictions in force by identifier, without their lists of devices and homes. */
+    public Stream<Restriction> streamRestrictions() {
+        return data.restrictions.getRestrictions().stream().map(ActiveRestriction::getSummary);
+    }
+
+    /** Returns a new bitmap of the owned devices of these homes. This scans the registry. */
+    public RoaringBitmap findHomeDevices(List<String> homeIds) {
+        return data.devices.findDevicesByName(DeviceField.HOME, homeIds);
+    }
+
     /** Returns the restrictions that cover a device, without their lists of devices and homes. */
     public ImmutableList<Restriction> findRestrictions(int deviceIndex) {
         return data.restrictions.getRestrictions().stream()

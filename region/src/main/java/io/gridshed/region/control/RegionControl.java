@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.api.http.Route;
 import io.gridshed.api.node.FatalErrors;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
@@ -29,6 +30,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ControlLog control;
     private final ClockSynchronizer synchronizer;
     private final StatusReader statusReader;
+    private final LocalOperations localOperations;
     private final List<Thread> threads;
     private volatile boolean isClosed;
 
@@ -42,6 +44,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         control = new ControlLog(log, state, clock, observations, context.timeSource());
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(context.node().id(), control, observations);
+        localOperations = new LocalOperations(context.node().site(), control, statusReader);
         threads = List.of(
                 createThread("control-clock", synchronizer::synchronizeClock),
                 createThread("control-maintenance", () -> {
@@ -66,6 +69,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     /** Returns the services for the node's RPC server. */
     public List<BindableService> createServices(CapacityQuoter quoter) {
         return List.of(new RegionControlRpcService(control, statusReader, quoter), synchronizer);
+    }
+
+    /** Returns the region's own operator API, which works while the center is unreachable. */
+    public List<Route> createRoutes() {
+        return LocalRoutes.createRoutes(localOperations);
     }
 
     /** Returns the log, for its status and membership. */

@@ -1,0 +1,48 @@
+package io.gridshed.region.control;
+
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One action taken at a region's own API.
+ *
+ * @param action {@code cancel}, {@code add_restriction} or {@code remove_restrictions}
+ * @param subjectIds the events or exemptions concerned
+ * @param previousHash empty in the first entry
+ * @param hash covers the whole stored record, {@code previousHash} included
+ */
+public record LocalAuditEntry(
+        long sequence,
+        Instant time,
+        String principal,
+        String action,
+        String requestId,
+        List<String> subjectIds,
+        String reason,
+        String previousHash,
+        String hash) {
+
+    static LocalAuditEntry fromRecord(LocalAuditRecord record) {
+        LocalAction action = record.getAction();
+        List<String> subjectIds = switch (action.getActionCase()) {
+            case CANCEL -> action.getCancel().getEventIdsList();
+            case ADD_RESTRICTION -> List.of(action.getAddRestriction().getRestrictionId());
+            case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList();
+            case ACTION_NOT_SET -> List.of();
+        };
+        return new LocalAuditEntry(
+                record.getSequence(),
+                Instant.ofEpochMilli(record.getTimeMillis()),
+                action.getPrincipal(),
+                action.getActionCase().name().toLowerCase(Locale.ROOT),
+                action.getRequestId(),
+                subjectIds,
+                action.hasAddRestriction() ? action.getAddRestriction().getReason() : action.getReason(),
+                HexFormat.of().formatHex(record.getPreviousHash().toByteArray()),
+                HexFormat.of().formatHex(record.getHash().toByteArray()));
+    }
+}

@@ -1,0 +1,255 @@
+package io.gridshed.region.control;
+
+import com.google.common.base.Strings;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RemoveRestrictions;
+import io.gridshed.core.region.proto.Restriction;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators can do at a region without the center. Every method blocks.
+ *
+ * <p>A change takes an {@code action} that has its request identifier and principal. A request that is refused is not
+ * logged.
+ */
+final class LocalOperations {
+    private final String region;
+    private final ControlLog control;
+    private final RegionStateMachine state;
+    private final StatusReader statusReader;
+
+    LocalOperations(String region, ControlLog control, StatusReader statusReader) {
+        this.region = region;
+        this.control = control;
+        this.state = control.getState();
+        this.statusReader = statusReader;
+    }
+
+    /** Refuses an unknown event, so that a mistyped identifier cannot pass for a cancel. */
+    OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
+        readEvent(eventId);
+        commitCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
+        return createResponse(
+                action, null, summarizeEvent(state.findEvent(eventId).orElseThrow()), null);
+    }
+
+    OperationResponse cancelAllEvents(LocalAction.Builder action, CancelRequest request) {
+        ControlResult result = commitCancel(action, LocalCancel.newBuilder().setIsForAllEvents(true), request);
+        return createResponse(action, "Cancelled event_ids=" + result.getCancelledEventIdsList(), null, null);
+    }
+
+    OperationResponse addExemption(LocalAction.Builder action, ExemptionRequest request) {
+        control.startReadBarrier().join();
+        if (isNewRequest(action)) {
+            checkExemption(request);
+        }
+        Restriction restriction = RegionViews.createRestriction(region, action.getRequestId(), request);
+        ControlResult result = commitAction(action.setAddRestriction(restriction));
+        if (result.getSkippedDeviceIdsCount() > 0) {
+            // The devices moved after the check. The center extends the exemption to them when it merges the action.
+            return new OperationResponse(
+                    Outcome.PENDING,
+                    action.getRequestId(),
+                    result.getSkippedDeviceIdsCount() + " of the devices have left region=" + region,
+                    null,
+                    restriction.getRestrictionId(),
+                    List.of(region),
+                    List.of(),
+                    List.of());
+        }
+        return createResponse(action, null, null, restriction.getRestrictionId());
+    }
+
+    OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
+        control.startReadBarrier().join();
+        if (isNewRequest(action) && state.findRestrictedDevices(exemptionId).isEmpty()) {
+            throw createNotFound("exemption_id", exemptionId);
+        }
+        commitAction(
+                action.setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(exemptionId)));
+        return createResponse(action, null, null, exemptionId);
+    }
+
+    /** The cursor is the last exemption identifier that was read. */
+    Page<Exemption> listExemptions(PageRequest page) {
+        control.startReadBarrier().join();
+        String afterId = Strings.nullToEmpty(page.cursor());
+        return Page.collect(
+                state.streamRestrictions()
+                        .dropWhile(restriction -> restriction.getRestrictionId().compareTo(afterId) <= 0),
+                page.limit(),
+                Restriction::getRestrictionId,
+                restriction -> RegionViews.describeRestriction(restriction, null));
+    }
+
+    /** The cursor counts the events that are older than the last one that was read. */
+    Page<EventSummary> listEvents(PageRequest page) {
+        control.startReadBarrier().join();
+        List<RegionEvent> events = state.getEvents();
+        int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
+        return Page.collect(
+                Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1),
+                page.limit(),
+                String::valueOf,
+                index -> summarizeEvent(events.get(index)));
+    }
+
+    EventStatus getEventStatus(String eventId, int afterRoundNumber) {
+        RegionEvent event = readEvent(eventId);
+        RegionEventStatus status =
+                RegionViews.describeEvent(region, statusReader.getEventStatus(event, afterRoundNumber));
+        double shortfallWatts = event.isRunning() && !event.rounds().isEmpty()
+                ? event.rounds().getLast().measurement().getShortfallWatts()
+                : 0;
+        return new EventStatus(
+                summarizeEvent(event),
+                status.measuredMw(),
+                RegionViews.toMegawatts(shortfallWatts),
+                status.assignedCount(),
+                status.confirmedCount(),
+                List.of(),
+                List.of(),
+                List.of(status));
+    }
+
+    DeviceDetails getDevice(String deviceId) {
+        control.startReadBarrier().join();
+        return RegionViews.describeDevice(
+                region,
+                statusReader.findDeviceStatus(deviceId).orElseThrow(() -> createNotFound("device_id", deviceId)));
+    }
+
+    Page<LocalAuditEntry> listActions(PageRequest page) {
+        control.startReadBarrier().join();
+        return Page.collect(
+                state.getAuditRecords(page.getNumericCursor(0), page.limit() + 1).stream(),
+                page.limit(),
+                record -> Long.toString(record.getSequence()),
+                LocalAuditEntry::fromRecord);
+    }
+
+    private void checkExemption(ExemptionRequest request) {
+        DeviceRegistry registry = state.getRegistry();
+        for (String deviceId : request.deviceIds()) {
+            int deviceIndex = registry.findDeviceIndex(deviceId);
+            if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwned(deviceIndex)) {
+                throw createNotFound("device_id", deviceId);
+            }
+        }
+        Set<String> knownHomeIds = state.findHomeDevices(request.homeIds()).stream()
+                .mapToObj(registry::getHomeId)
+                .collect(Collectors.toSet());
+        for (String homeId : request.homeIds()) {
+            if (!knownHomeIds.contains(homeId)) {
+                throw createNotFound("home_id", homeId);
+            }
+        }
+        String eventId = request.eventId();
+        if (eventId != null && state.findEvent(eventId).isEmpty()) {
+            throw createNotFound("event_id", eventId);
+        }
+        Instant until = request.until();
+        if (until != null && until.toEpochMilli() <= control.getRegionTimeMillis()) {
+            throw new InvalidInputException("until=" + until + " is in the past");
+        }
+    }
+
+    private boolean isNewRequest(LocalAction.Builder action) {
+        return state.findAuditRecord(action.getRequestId()).isEmpty();
+    }
+
+    private ControlResult commitCancel(LocalAction.Builder action, LocalCancel.Builder cancel, CancelRequest request) {
+        return commitAction(action.setReason(Strings.nullToEmpty(request.reason()))
+                .setCancel(cancel.setRampMillis(request.getRampMillis())));
+    }
+
+    private ControlResult commitAction(LocalAction.Builder action) {
+        ControlResult result = control.applyLocalAction(action.build()).join();
+        if (result.getRejection() != Rejection.REJECTION_NONE) {
+            throw new InvalidInputException(result.getDetail());
+        }
+        // The first action with a request identifier decides, so this one took effect only if it equals that one.
+        LocalAction.Builder recorded =
+                state.findAuditRecord(action.getRequestId()).orElseThrow().getAction().toBuilder();
+        if (recorded.getCancel().getIsForAllEvents()) {
+            recorded.getCancelBuilder().clearEventIds();
+        }
+        if (!recorded.build().equals(action.build())) {
+            throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
+                    "The idempotency key " + action.getRequestId() + " was used for a different request");
+        }
+        return result;
+    }
+
+    private RegionEvent readEvent(String eventId) {
+        control.startReadBarrier().join();
+        return state.findEvent(eventId).orElseThrow(() -> createNotFound("event_id", eventId));
+    }
+
+    /** The region knows only its own share, which it reports as the target. */
+    private EventSummary summarizeEvent(RegionEvent event) {
+        EventSpec spec = event.getSpec();
+        double shareMw = RegionViews.toMegawatts(spec.getTargetWatts());
+        return new EventSummary(
+                spec.getEventId(),
+                null,
+                RegionViews.getState(spec, control.getRegionTimeMillis()),
+                spec.getRevision(),
+                RegionViews.describeScope(List.of(region), spec.getScope()),
+                shareMw,
+                Instant.ofEpochMilli(spec.getStartMillis()),
+                Instant.ofEpochMilli(spec.getEndMillis()),
+                Instant.ofEpochMilli(spec.getEndMillis() + spec.getRestoreWindowMillis()),
+                spec.getPriority(),
+                Map.of(region, shareMw));
+    }
+
+    private OperationResponse createResponse(
+            LocalAction.Builder action,
+            @Nullable String detail,
+            @Nullable EventSummary event,
+            @Nullable String exemptionId) {
+        return new OperationResponse(
+                Outcome.ACKNOWLEDGED,
+                action.getRequestId(),
+                detail,
+                event,
+                exemptionId,
+                List.of(region),
+                List.of(),
+                List.of());
+    }
+
+    private ProblemException createNotFound(String name, String value) {
+        return ProblemType.NOT_FOUND.createException("region=%s has no %s=%s".formatted(region, name, value));
+    }
+}

@@ -1,0 +1,79 @@
+package io.gridshed.region.control;
+
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.core.region.proto.LocalAction;
+import java.util.List;
+
+/** The routes of a region's own operator API. Paths and roles equal the center's, so the same client serves both. */
+final class LocalRoutes {
+    private LocalRoutes() {}
+
+    static List<Route> createRoutes(LocalOperations operations) {
+        return List.of(
+                Route.define("POST", "/v1/events/{event_id}/cancel", Role.DISPATCHER, "Cancel an event in this region")
+                        .acceptJson(CancelRequest.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> operations.cancelEvent(
+                                        createAction(request),
+                                        request.getPathParameter("event_id"),
+                                        request.readJson(CancelRequest.class))),
+                Route.define("POST", "/v1/cancel-all", Role.DISPATCHER, "Cancel every event in this region")
+                        .acceptJson(CancelRequest.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> operations.cancelAllEvents(
+                                        createAction(request), request.readJson(CancelRequest.class))),
+                Route.define("POST", "/v1/exemptions", Role.DISPATCHER, "Exempt or opt out devices of this region")
+                        .acceptJson(ExemptionRequest.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> operations.addExemption(
+                                        createAction(request), request.readJson(ExemptionRequest.class))),
+                Route.define("DELETE", "/v1/exemptions/{exemption_id}", Role.ADMINISTRATOR, "Remove an exemption here")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> operations.removeExemption(
+                                        createAction(request), request.getPathParameter("exemption_id"))),
+                Route.define("GET", "/v1/exemptions", Role.VIEWER, "List this region's exemptions and opt-outs")
+                        .respondWithPage(
+                                Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
+                Route.define("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
+                        .respondWithPage(
+                                EventSummary.class, request -> operations.listEvents(request.getPageRequest())),
+                Route.define("GET", "/v1/events/{event_id}", Role.VIEWER, "Read this region's share of an event")
+                        .addQueryParameter("after_round", "Return only the rounds with a higher number.")
+                        .respondWithJson(
+                                EventStatus.class,
+                                request -> operations.getEventStatus(
+                                        request.getPathParameter("event_id"), getAfterRoundNumber(request))),
+                Route.define("GET", "/v1/devices/{device_id}", Role.VIEWER, "Read a device of this region")
+                        .respondWithJson(
+                                DeviceDetails.class,
+                                request -> operations.getDevice(request.getPathParameter("device_id"))),
+                Route.define("GET", "/v1/local-actions", Role.VIEWER, "List the actions taken here, oldest first")
+                        .respondWithPage(
+                                LocalAuditEntry.class, request -> operations.listActions(request.getPageRequest())));
+    }
+
+    private static LocalAction.Builder createAction(Request request) {
+        return LocalAction.newBuilder()
+                .setRequestId(request.getIdempotencyKey())
+                .setPrincipal(request.getPrincipal().name());
+    }
+
+    private static int getAfterRoundNumber(Request request) {
+        return request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
+                .map(Long::intValue)
+                .orElse(0);
+    }
+}

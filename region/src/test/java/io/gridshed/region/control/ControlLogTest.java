@@ -1,0 +1,215 @@
+package io.gridshed.region.control;
+
+import static io.gridshed.region.control.ControlMessages.createEnrollment;
+import static io.gridshed.region.control.ControlMessages.createEpochChange;
+import static io.gridshed.region.control.ControlMessages.createFirstRound;
+import static io.gridshed.region.control.ControlMessages.createSpec;
+import static io.gridshed.region.control.ManualTimeSource.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ControlLogTest {
+    private static final EventSpec SPEC = createSpec("E1", START_MILLIS);
+
+    private final ManualTimeSource time = new ManualTimeSource();
+    private final RegionStateMachine state = new RegionStateMachine();
+    private final InMemoryLog log = new InMemoryLog(new ControlStateMachine(state));
+    private final RegionClock clock = new RegionClock(time, 1, true);
+    private final DeviceObservations observations = new DeviceObservations();
+    private final ControlLog control = new ControlLog(log, state, clock, observations, time);
+
+    @BeforeEach
+    void curtailFirstTwoDevices() {
+        advanceTime(Duration.ZERO);
+        advanceTime(Duration.ZERO);
+        control.initializeCell("cell").join();
+        control.applyRegistryChange(createEpochChange("cell")).join();
+        control.applyRegistryChange(createEnrollment(2, 3)).join();
+        control.deliverEvent(SPEC).join();
+        control.appendRound(createFirstRound("E1", 0, 1)).join();
+    }
+
+    @Test
+    void releasesAtOnceButAcknowledgesCancelAfterSendWindow() {
+        var acknowledgement =
+                control.deliverEvent(SPEC.toBuilder().setIsCancelled(true).build());
+
+        assertThat(state.getShadows().isCurtailment(0)).isFalse();
+        advanceTime(ControlTiming.SEND_WINDOW);
+        assertThat(acknowledgement).isNotDone();
+        advanceTime(ControlTiming.SEND_WINDOW);
+        assertThat(acknowledgement).isCompleted();
+    }
+
+    @Test
+    void acknowledgesExemptionWhenEveryAssignedDeviceConfirmsRelease() {
+        long curtailmentIndex = state.getShadows().getIndex(0);
+        var acknowledgement = exemptDevices("d0", "d1", "d2");
+        observations.recordConfirmation(0, state.getShadows().getIndex(0));
+        observations.recordConfirmation(1, curtailmentIndex);
+
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(acknowledgement).isNotDone();
+        observations.recordConfirmation(1, state.getShadows().getIndex(1));
+        advanceTime(Duration.ZERO);
+        assertThat(acknowledgement).isCompleted();
+    }
+
+    @Test
+    void holdsRepeatedExemptionOfSilentDeviceUntilDeliveryTimeout() {
+        var first = exemptDevices("d0");
+        advanceTime(Duration.ZERO);
+        advanceTime(Duration.ofSeconds(5));
+        var repeated = exemptDevices("d0");
+
+        advanceTime(Duration.ofSeconds(7));
+        assertThat(List.of(first, repeated)).noneMatch(CompletableFuture::isDone);
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(first).isCompleted();
+        assertThat(repeated).isCompleted();
+    }
+
+    @Test
+    void holdsExemptionOfDeviceThatWasReleasedJustBefore() {
+        control.submitLocalOptOut(0, 1, true);
+        advanceTime(Duration.ZERO);
+        assertThat(state.getShadows().isCurtailment(0)).isFalse();
+
+        var acknowledgement = exemptDevices("d0");
+        advanceTime(Duration.ofSeconds(1));
+
+        assertThat(acknowledgement).isNotDone();
+    }
+
+    @Test
+    void holdsReleaseOfOwnershipUntilDeviceConfirms() {
+        var acknowledgement = control.applyRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(3)
+                .setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds("d0"))
+                .build());
+
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(acknowledgement).isNotDone();
+        observations.recordConfirmation(0, state.getShadows().getIndex(0));
+        advanceTime(Duration.ZERO);
+        assertThat(acknowledgement).isCompletedWithValueMatching(result -> result.getTransferRecordsCount() == 1);
+    }
+
+    @Test
+    void appendsOneEntryForQueuedOptOutsAndNoneForCommittedOnes() {
+        long previousIndex = state.getAppliedIndex();
+
+        for (int repetition = 0; repetition < 2; repetition++) {
+            control.submitLocalOptOut(0, 1, true);
+            control.submitLocalOptOut(1, 1, true);
+            advanceTime(Duration.ZERO);
+        }
+
+        assertThat(state.getAppliedIndex()).isEqualTo(previousIndex + 1);
+        assertThat(state.findOptedOutDevices("")).containsExactly(0, 1);
+    }
+
+    @Test
+    void renewsOnlyAsLeaderAndRetriesAfterFailure() {
+        long issuedIndex = state.getShadows().getIndex(0);
+        log.setLeader(false);
+        advanceTime(ControlTiming.RENEWAL_INTERVAL.plusSeconds(1));
+        log.setLeader(true);
+        log.setAvailable(false);
+        advanceTime(Duration.ZERO);
+        assertThat(state.getShadows().getIndex(0)).isEqualTo(issuedIndex);
+
+        log.setAvailable(true);
+        advanceTime(Duration.ZERO);
+
+        assertThat(state.getShadows().getIndex(0)).isGreaterThan(issuedIndex);
+    }
+
+    @Test
+    void commitsDoubtAfterRestartWithWallClockBehindLog() {
+        time.stepWallClock(Duration.ofHours(-1));
+        var restartedClock = new RegionClock(time, 1, true);
+        var restarted = new ControlLog(log, state, restartedClock, observations, time);
+        long issuedIndex = state.getShadows().getIndex(0);
+
+        for (int minute = 0; minute < 5; minute++) {
+            restartedClock.applySamples(List.of(), state.getLoggedTimeMillis());
+            restarted.runMaintenance();
+            time.advanceTime(Duration.ofMinutes(1));
+        }
+
+        assertThat(restartedClock.isElapsedTimeInDoubt()).isFalse();
+        assertThat(state.getShadows().getIndex(0)).isEqualTo(issuedIndex);
+    }
+
+    @Test
+    void refusesAppendWhileClockIsInvalid() {
+        time.advanceTime(Duration.ofMinutes(2));
+
+        assertThatThrownBy(control.deliverEvent(SPEC)::join).hasCauseInstanceOf(LogUnavailableException.class);
+    }
+
+    @Test
+    void appliesEntryLargerThanLogLimitAtOneIndex() {
+        RegistryChange enrollment = createEnrollment(3, 40_000);
+        assertThat(enrollment.getSerializedSize()).isGreaterThan(ReplicatedLog.MAX_ENTRY_BYTES);
+
+        ControlResult result = control.applyRegistryChange(enrollment).join();
+
+        assertThat(result.getAddedCount()).isEqualTo(39_997);
+        assertThat(state.getShadows().getIndex(3)).isEqualTo(result.getLogIndex());
+    }
+
+    @Test
+    void restoresSnapshotFileAndNamesTruncatedOne(@TempDir Path directory) throws IOException {
+        var replica = new RegionStateMachine();
+        log.restoreInto(new ControlStateMachine(replica), directory).close();
+        assertThat(replica.getShadows().getDesiredState(0))
+                .isEqualTo(state.getShadows().getDesiredState(0));
+
+        Path file = directory.resolve("region-state.pb");
+        byte[] content = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(content, content.length / 2));
+
+        assertThatIOException()
+                .isThrownBy(() -> new ControlStateMachine(replica).restoreSnapshot(directory))
+                .withMessageContaining(file.toString());
+    }
+
+    private CompletableFuture<ControlResult> exemptDevices(String... deviceIds) {
+        return control.applyRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(3)
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("x").addAllDeviceIds(List.of(deviceIds)))
+                .build());
+    }
+
+    private void advanceTime(Duration duration) {
+        time.advanceTime(duration);
+        clock.applySamples(List.of(), state.getLoggedTimeMillis());
+        control.runMaintenance();
+    }
+}

@@ -1,0 +1,58 @@
+package io.gridshed.region.control;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import java.time.Duration;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Builds the messages that the center and the round scheduler would send. */
+final class ControlMessages {
+    private ControlMessages() {}
+
+    static RegistryChange createEpochChange(String cellId) {
+        return RegistryChange.newBuilder()
+                .setCenterSequence(1)
+                .setSetEpoch(SetEpoch.newBuilder().setCellId(cellId).setEpoch(1))
+                .build();
+    }
+
+    /** Enrolls {@code d0} to {@code d<deviceCount - 1>}. Device {@code d7} is in home {@code h7}. */
+    static RegistryChange createEnrollment(long centerSequence, int deviceCount) {
+        EnrollDevices.Builder enrollment = EnrollDevices.newBuilder();
+        for (int number = 0; number < deviceCount; number++) {
+            enrollment.addDevices(DeviceRecord.newBuilder()
+                    .setDeviceId("d" + number)
+                    .setHomeId("h" + number)
+                    .setFeeder("f".repeat(64)));
+        }
+        return RegistryChange.newBuilder()
+                .setCenterSequence(centerSequence)
+                .setEnrollDevices(enrollment)
+                .build();
+    }
+
+    static EventSpec createSpec(String eventId, long startMillis) {
+        return EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setRevision(1)
+                .setTargetWatts(2_000_000)
+                .setStartMillis(startMillis)
+                .setEndMillis(startMillis + Duration.ofHours(1).toMillis())
+                .build();
+    }
+
+    static RoundEntry createFirstRound(String eventId, int... deviceIndexes) {
+        return RoundEntry.newBuilder()
+                .setEventId(eventId)
+                .setEventRevision(1)
+                .setDesign(EventDesign.getDefaultInstance())
+                .setAddedDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(deviceIndexes)))
+                .build();
+    }
+}
