@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
@@ -109,7 +110,8 @@ public final class ControlLog implements ControlPlane {
     /** Commits the center's state of an event, and completes when it is in effect. */
     public CompletableFuture<ControlResult> deliverEvent(EventSpec spec) {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setEventSpec(spec));
-        return spec.getIsCancelled() ? awaitEffect(commit, RoaringBitmap::new) : commit;
+        return commit.thenCompose(_ ->
+                spec.getIsCancelled() || supersedesCommands(spec) ? awaitEffect(commit, RoaringBitmap::new) : commit);
     }
 
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
@@ -163,6 +165,19 @@ public final class ControlLog implements ControlPlane {
         return batch.getDeviceIndexesCount() == 0
                 ? CompletableFuture.completedFuture(null)
                 : appendEntry(entry -> entry.setLocalOptOuts(batch));
+    }
+
+    /** Returns whether {@code spec} differs from the revision before it in more than its target. */
+    private boolean supersedesCommands(EventSpec spec) {
+        return state.findEvent(spec.getEventId()).stream()
+                .flatMap(event -> event.revisions().reversed().stream())
+                .map(EventRevision::spec)
+                .filter(previous -> previous.getRevision() < spec.getRevision())
+                .limit(1)
+                .anyMatch(previous -> !spec.equals(previous.toBuilder()
+                        .setRevision(spec.getRevision())
+                        .setTargetWatts(spec.getTargetWatts())
+                        .build()));
     }
 
     private boolean isUncommitted(int deviceIndex, int counter) {

@@ -65,6 +65,20 @@ class ControlLogTest {
     }
 
     @Test
+    void awaitsSendWindowForAmendOfEndButNotOfTarget() {
+        EventSpec.Builder amend = SPEC.toBuilder();
+        var newEnd = control.deliverEvent(
+                amend.setRevision(2).setEndMillis(START_MILLIS + 60_000).build());
+        var newTarget =
+                control.deliverEvent(amend.setRevision(3).setTargetWatts(1).build());
+
+        assertThat(newEnd).isNotDone();
+        assertThat(newTarget).isCompleted();
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(newEnd).isCompleted();
+    }
+
+    @Test
     void acknowledgesExemptionWhenEveryAssignedDeviceConfirmsRelease() {
         long curtailmentIndex = state.getShadows().getIndex(0);
         var acknowledgement = exemptDevices("d0", "d1", "d2");
