@@ -2,6 +2,7 @@ package io.gridshed.cli;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.audit.AuditCommand;
+import io.gridshed.cli.baseline.BaselineCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
@@ -10,6 +11,7 @@ import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.region.RegionCommand;
+import io.gridshed.cli.results.ResultsCommand;
 import io.gridshed.cli.token.TokenCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +38,9 @@ import picocli.CommandLine.ScopeType;
             ProgramCommand.class,
             RegionCommand.class,
             TokenCommand.class,
-            AuditCommand.class
+            AuditCommand.class,
+            ResultsCommand.class,
+            BaselineCommand.class
         })
 public final class Main {
     private Main() {}

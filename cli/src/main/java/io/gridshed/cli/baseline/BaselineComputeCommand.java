@@ -1,0 +1,188 @@
+package io.gridshed.cli.baseline;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+
+import com.google.common.collect.Lists;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.results.ResultText;
+import io.gridshed.cli.results.RowWriter;
+import io.gridshed.core.results.ResultSummary;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.core.verification.Verifier;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the cluster's verifier on a readings file. */
+@Command(
+        name = "compute",
+        description = "Print each device's shed as CSV, and the total on standard error.",
+        sortOptions = false)
+final class BaselineComputeCommand implements Callable<Integer> {
+    private static final List<String> OUTPUT_COLUMNS = List.of(
+            "device_id",
+            "shed_wh",
+            "metered_wh",
+            "rebound_wh",
+            "gross_discharge_wh",
+            "missing_interval_count",
+            "method",
+            "selected_days",
+            "adjustment",
+            "flags");
+
+    @Option(
+            names = "--readings",
+            required = true,
+            paramLabel = "FILE",
+            description = "CSV with device_id, interval_start, interval_seconds and energy_wh.")
+    private Path readingsFile = Path.of("");
+
+    @Option(
+            names = "--time-zone",
+            required = true,
+            paramLabel = "ZONE",
+            description = "The IANA time zone that defines days, and times that have no UTC offset.")
+    private ZoneId timeZone = ZoneOffset.UTC;
+
+    @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
+    private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
+
+    @Option(names = "--start", required = true, paramLabel = "ISO", description = "The start of the event.")
+    private String startText = "";
+
+    @Option(names = "--end", required = true, paramLabel = "ISO", description = "The end of the event.")
+    private String endText = "";
+
+    @Option(names = "--holidays", split = ",", paramLabel = "DATE", description = "Dates that count as weekend days.")
+    private List<LocalDate> holidays = List.of();
+
+    @Option(names = "--event-days", split = ",", paramLabel = "DATE", description = "Dates of earlier events.")
+    private List<LocalDate> eventDays = List.of();
+
+    @Option(
+            names = "--control-ids",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "ID",
+            description = "The devices that were not commanded. They get no output row.")
+    private Set<String> controlIds = Set.of();
+
+    @Option(
+            names = "--battery-ids",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "ID",
+            description = "The devices that are batteries, and so are metered directly.")
+    private Set<String> batteryIds = Set.of();
+
+    @Option(
+            names = "--minimum-control-count",
+            paramLabel = "N",
+            description = "Fall back to pjm_4_of_5 below N reporting controls (default: 1; a cluster uses 150).")
+    private int minimumControlCount = 1;
+
+    @Override
+    public Integer call() throws IOException {
+        Instant start = ResultText.parseTime("--start", startText, timeZone);
+        Instant end = ResultText.parseTime("--end", endText, timeZone);
+        checkInput(end.isAfter(start), "--end=" + endText + " must be after --start=" + startText);
+        checkInput(
+                method != BaselineMethod.CONTROL_GROUP || !controlIds.isEmpty(),
+                "--method control_group needs --control-ids");
+        ReadingsTable table = ReadingsTable.readFile(readingsFile, timeZone, start);
+        checkDeviceIds("--control-ids", controlIds, table);
+        checkDeviceIds("--battery-ids", batteryIds, table);
+        VerificationParameters parameters = createParameters(table, table.roundUpToGrid(end));
+        if (!parameters.windowStart().equals(start) || !parameters.windowEnd().equals(end)) {
+            System.err.printf(
+                    "The window was rounded outward to whole intervals: %s to %s%n",
+                    parameters.windowStart(), parameters.windowEnd());
+        }
+
+        List<Participant> participants = new ArrayList<>();
+        List<DeviceReadings> readings = new ArrayList<>();
+        table.devices().forEach((deviceId, builder) -> {
+            boolean isBattery = batteryIds.contains(deviceId);
+            readings.add(builder.build(participants.size()));
+            participants.add(new Participant(
+                    deviceId,
+                    participants.size(),
+                    "",
+                    "",
+                    isBattery ? Participant.BATTERY_TYPE : "",
+                    isBattery ? 1 : 0,
+                    !controlIds.contains(deviceId),
+                    "",
+                    List.of()));
+        });
+        ResultTotals totals =
+                printRows(new Verifier(parameters), participants, new InMemoryReadings(readings), System.out);
+        System.err.println(ResultText.describeTotals(totals));
+        return ExitStatus.SUCCESS;
+    }
+
+    private void checkDeviceIds(String option, Set<String> deviceIds, ReadingsTable table) {
+        deviceIds.forEach(deviceId -> checkInput(
+                table.devices().containsKey(deviceId),
+                option + " names '" + deviceId + "', which has no row in " + readingsFile));
+    }
+
+    private VerificationParameters createParameters(ReadingsTable table, Instant windowEnd) {
+        try {
+            return new VerificationParameters(
+                    method,
+                    table.windowStart(),
+                    windowEnd,
+                    table.intervalSeconds(),
+                    timeZone,
+                    holidays,
+                    eventDays,
+                    VerificationParameters.MAX_LOOK_BACK_DAYS,
+                    minimumControlCount);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static ResultTotals printRows(
+            Verifier verifier, List<Participant> participants, ReadingLoader readings, OutputStream output)
+            throws IOException {
+        List<List<Participant>> pages = Lists.partition(participants, Verifier.PAGE_SIZE);
+        List<ControlSums> controlSums = pages.stream()
+                .map(page -> verifier.sumControls(page, readings))
+                .reduce(List.of(), ControlSums::mergeSums);
+        ResultSummary summary = new ResultSummary();
+        try (RowWriter writer = new RowWriter(output, OUTPUT_COLUMNS)) {
+            for (List<Participant> page : pages) {
+                Verifier.VerifiedPage verified = verifier.computeRows(page, readings, controlSums);
+                summary.addSummary(ResultSummary.summarizePage(verified));
+                for (ResultRow row : verified.rows()) {
+                    if (row.participant().treated()) {
+                        writer.writeRow(row);
+                    }
+                }
+            }
+        }
+        return summary.computeTotals();
+    }
+}

@@ -1,0 +1,116 @@
+package io.gridshed.cli.results;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.verification.ResultRow;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "audit", description = "Recompute an export or a proof offline. Exits 1 and names the first defect.")
+final class AuditCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "PATH", description = "The directory of an export, or the output of 'proof --json'.")
+    private Path path = Path.of("");
+
+    @Option(
+            names = "--public-key",
+            required = true,
+            paramLabel = "FILE",
+            description = "The cluster's results-public.pem, obtained separately from the export.")
+    private Path publicKeyFile = Path.of("");
+
+    @Option(
+            names = "--newest-hash",
+            required = true,
+            paramLabel = "HASH",
+            description = "The hash of the event's newest version, obtained separately from the export.")
+    private String newestHash = "";
+
+    @Mixin
+    private ExportScope scope = new ExportScope();
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        String expectedHash = newestHash.strip().toLowerCase(Locale.ROOT);
+        checkInput(
+                expectedHash.matches("[0-9a-f]{64}"), "--newest-hash=" + newestHash + " must be 64 hexadecimal digits");
+        checkInput(Files.exists(path), path + " does not exist");
+        PublicKey publicKey = KeyFiles.readPublicKey(publicKeyFile, "Ed25519");
+        CommandLine commandLine = requireNonNull(spec).commandLine();
+        PrintWriter out = commandLine.getOut();
+        try {
+            out.println(
+                    Files.isDirectory(path)
+                            ? auditExport(publicKey, expectedHash, commandLine.getErr())
+                            : auditProof(publicKey, expectedHash));
+            return ExitStatus.SUCCESS;
+        } catch (AuditFinding | InvalidInputException finding) {
+            out.println("FAILED: " + finding.getMessage());
+            return ExitStatus.FAILURE;
+        } finally {
+            out.flush();
+        }
+    }
+
+    private String auditExport(PublicKey publicKey, String expectedHash, PrintWriter progressOutput)
+            throws IOException {
+        EventManifest newest =
+                new ExportAudit(new ExportLayout(path), scope, publicKey, progressOutput).auditExport(expectedHash);
+        return "PASSED: event %s, %d signed versions; the rows of %s were %s.%n%s%s"
+                .formatted(
+                        newest.eventId(),
+                        newest.version(),
+                        scope.isNewestOnly ? "the newest" : "each",
+                        scope.isWithoutReadings
+                                ? "authenticated, but not recomputed"
+                                : "recomputed from their readings",
+                        ResultText.describeTotals(newest.totals()),
+                        newest.missingRegions().isEmpty() ? "" : "; missing regions: " + newest.missingRegions());
+    }
+
+    private String auditProof(PublicKey publicKey, String expectedHash) throws IOException {
+        ProofDocument proof;
+        EventManifest manifest;
+        try {
+            proof = Mappers.JSON
+                    .readerFor(ProofDocument.class)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(path.toFile());
+            manifest = proof.auditProof(path, publicKey, expectedHash);
+        } catch (JsonProcessingException e) {
+            throw new AuditFinding(path, "not the output of 'results proof --json': " + Mappers.describeError(e));
+        } catch (IllegalArgumentException e) {
+            throw new AuditFinding(path, "the proof is malformed: " + e.getMessage());
+        }
+        ResultRow row = proof.device().row();
+        return "PASSED: event %s, version %d: device %s shed %d Wh."
+                .formatted(
+                        manifest.eventId(),
+                        manifest.version(),
+                        row.participant().deviceId(),
+                        row.shedWh());
+    }
+}

@@ -1,0 +1,176 @@
+package io.gridshed.cli.results;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.EventManifest.RegionReference;
+import io.gridshed.core.results.Manifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.verification.ResultRow;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Audits an export with nothing but the public key and the expected newest hash. The first defect is an {@link
+ * AuditFinding}, or an {@link InvalidInputException} for a file that cannot be parsed.
+ */
+record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, PrintWriter progressOutput) {
+    /** Returns the newest manifest. */
+    EventManifest auditExport(String expectedNewestHash) throws IOException {
+        List<PublishedManifest<EventManifest>> versions =
+                readChain(layout::getVersionDirectory, findNewestVersion(), EventManifest.class);
+        PublishedManifest<EventManifest> newest = versions.getLast();
+        if (!newest.hash().equals(expectedNewestHash)) {
+            boolean isOutdated =
+                    versions.stream().anyMatch(version -> version.hash().equals(expectedNewestHash));
+            throw new AuditFinding(
+                    layout.getVersionDirectory(versions.size() + (isOutdated ? 0 : 1)),
+                    isOutdated
+                            ? "the export continues after the version with the expected newest hash"
+                            : "the version is missing: the export ends with version %d, whose hash %s is not the expected one"
+                                    .formatted(versions.size(), newest.hash()));
+        }
+        Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains = new HashMap<>();
+        for (RegionReference region : newest.manifest().regions()) {
+            regionalChains.put(
+                    region.region(),
+                    readChain(
+                            version -> layout.getRegionalDirectory(region.region(), version),
+                            region.version(),
+                            RegionalManifest.class));
+        }
+        versions.forEach(version -> checkReferences(version.manifest(), regionalChains));
+
+        GroupTotals totals = new GroupTotals();
+        for (RegionReference region : newest.manifest().regions()) {
+            for (var published : regionalChains.getOrDefault(region.region(), List.of())) {
+                if (published.manifest().version() == region.version()) {
+                    auditRows(published.manifest(), row -> totals.addRow(region.region(), row));
+                } else if (!scope.isNewestOnly) {
+                    auditRows(published.manifest(), _ -> {});
+                }
+            }
+        }
+        checkTotalsFile(totals.formatCsv().lines().toList());
+        return newest.manifest();
+    }
+
+    /** Checks the signature of a manifest from {@code location}, and parses it. */
+    static <M extends Manifest> PublishedManifest<M> authenticateManifest(
+            Object location, SignedManifest signed, PublicKey publicKey, Class<M> type) {
+        if (!signed.verifySignature(publicKey)) {
+            throw new AuditFinding(location, "the signature is invalid: the manifest was changed, or has another key");
+        }
+        try {
+            return ResultEncoding.parseManifest(signed, type);
+        } catch (InvalidInputException e) {
+            throw new AuditFinding(location, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private int findNewestVersion() throws IOException {
+        return MoreFiles.listFiles(layout.directory()).stream()
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> name.startsWith(ExportLayout.VERSION_PREFIX))
+                .map(name -> Ints.tryParse(name.substring(ExportLayout.VERSION_PREFIX.length())))
+                .filter(Objects::nonNull)
+                .reduce(1, Math::max);
+    }
+
+    private <M extends Manifest> List<PublishedManifest<M>> readChain(
+            IntFunction<Path> getDirectory, int versionCount, Class<M> type) throws IOException {
+        List<PublishedManifest<M>> chain = new ArrayList<>();
+        for (int version = 1; version <= versionCount; version++) {
+            Path directory = getDirectory.apply(version);
+            if (!Files.isDirectory(directory)) {
+                throw new AuditFinding(directory, "the version is missing");
+            }
+            Path file = directory.resolve(ExportLayout.MANIFEST_FILE);
+            SignedManifest signed = new SignedManifest(
+                    new String(readFile(file), StandardCharsets.UTF_8),
+                    HexFormat.of().formatHex(readFile(directory.resolve(ExportLayout.SIGNATURE_FILE))));
+            PublishedManifest<M> published = authenticateManifest(file, signed, publicKey, type);
+            String previousHash = chain.isEmpty() ? "" : chain.getLast().hash();
+            if (published.manifest().version() != version
+                    || !published.manifest().previousHash().equals(previousHash)) {
+                throw new AuditFinding(
+                        file,
+                        "the hash chain is broken: expected version=%d and previous_hash='%s', found %d and '%s'"
+                                .formatted(
+                                        version,
+                                        previousHash,
+                                        published.manifest().version(),
+                                        published.manifest().previousHash()));
+            }
+            chain.add(published);
+        }
+        return chain;
+    }
+
+    private void checkReferences(
+            EventManifest manifest, Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains) {
+        List<ResultTotals> regionalTotals = new ArrayList<>();
+        for (RegionReference reference : manifest.regions()) {
+            regionalTotals.add(regionalChains.getOrDefault(reference.region(), List.of()).stream()
+                    .filter(regional -> regional.hash().equals(reference.hash()))
+                    .findFirst()
+                    .orElseThrow(() -> new AuditFinding(
+                            layout.getRegionalDirectory(reference.region(), reference.version()),
+                            "the manifest does not have the hash that version " + manifest.version() + " lists"))
+                    .manifest()
+                    .totals());
+        }
+        if (!ResultTotals.sumTotals(regionalTotals).equals(manifest.totals())) {
+            throw new AuditFinding(
+                    layout.getVersionDirectory(manifest.version()).resolve(ExportLayout.MANIFEST_FILE),
+                    "totals is not the sum of the regional totals");
+        }
+    }
+
+    private void auditRows(RegionalManifest manifest, Consumer<ResultRow> rowListener) throws IOException {
+        var audit = new RegionalAudit(
+                layout.getRegionalDirectory(manifest.region(), manifest.version()), manifest, progressOutput);
+        if (scope.isWithoutReadings) {
+            audit.checkRows(rowListener);
+        } else {
+            audit.recomputeVersion(rowListener);
+        }
+    }
+
+    private void checkTotalsFile(List<String> expectedLines) throws IOException {
+        List<String> lines = new String(readFile(layout.getTotalsFile()), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        for (int index = 0; index < Math.max(lines.size(), expectedLines.size()); index++) {
+            String expected = index < expectedLines.size() ? expectedLines.get(index) : "";
+            if (!expected.equals(index < lines.size() ? lines.get(index) : "")) {
+                throw new AuditFinding(
+                        layout.getTotalsFile() + ", line " + (index + 1), "the rows give '" + expected + "'");
+            }
+        }
+    }
+
+    private static byte[] readFile(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new AuditFinding(file, "the file is missing");
+        }
+        return Files.readAllBytes(file);
+    }
+}

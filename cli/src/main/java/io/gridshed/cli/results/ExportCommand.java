@@ -1,0 +1,151 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultResponses.Evidence;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.core.results.EventManifest.RegionReference;
+import io.gridshed.core.results.MerkleTree;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write an event's manifests, rows, readings and totals to a directory.")
+final class ExportCommand extends OperatorCommand {
+    private record Summary(String directory, int newestVersion, String newestHash) {}
+
+    @Parameters(paramLabel = "EVENT_ID")
+    private String eventId = "";
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
+    private Path outputDirectory = Path.of("");
+
+    @Mixin
+    private ExportScope scope = new ExportScope();
+
+    @Override
+    protected int runCommand(OperatorClient operatorClient) throws IOException {
+        ResultsClient client = new ResultsClient(operatorClient);
+        List<ResultVersion> versions =
+                VersionHistory.fetchHistory(client, eventId).versions();
+        try (OutputDirectory output = new OutputDirectory(outputDirectory)) {
+            ExportLayout layout = new ExportLayout(output.getStagingDirectory());
+            for (ResultVersion version : versions) {
+                writeManifest(
+                        layout.getVersionDirectory(version.event().manifest().version()),
+                        version.event().signed());
+            }
+            GroupTotals totals = new GroupTotals();
+            for (RegionReference newest : versions.getLast().event().manifest().regions()) {
+                exportRegion(client, layout, newest, totals);
+            }
+            Files.writeString(layout.getTotalsFile(), totals.formatCsv());
+            output.commitFiles();
+        }
+        Summary summary = new Summary(
+                outputDirectory.toString(),
+                versions.size(),
+                versions.getLast().event().hash());
+        printResult(
+                summary,
+                out -> out.printf(
+                        "Exported %d versions to %s.%nNewest hash, to give to an auditor separately: %s%n",
+                        summary.newestVersion, summary.directory, summary.newestHash));
+        return ExitStatus.SUCCESS;
+    }
+
+    private void exportRegion(ResultsClient client, ExportLayout layout, RegionReference newest, GroupTotals totals)
+            throws IOException {
+        for (PublishedManifest<RegionalManifest> published :
+                client.listRegionalVersions(eventId, newest.region()).subList(0, newest.version())) {
+            RegionalManifest manifest = published.manifest();
+            Path directory = layout.getRegionalDirectory(newest.region(), manifest.version());
+            writeManifest(directory, published.signed());
+            if (manifest.version() == newest.version()) {
+                writePages(client, manifest, directory, row -> totals.addRow(newest.region(), row));
+            } else if (!scope.isNewestOnly) {
+                writePages(client, manifest, directory, _ -> {});
+            }
+        }
+    }
+
+    private void writePages(
+            ResultsClient client, RegionalManifest manifest, Path directory, Consumer<ResultRow> rowListener)
+            throws IOException {
+        PageProgress progress = new PageProgress(getErr(), "Exporting", manifest);
+        try (OutputStream pagesOutput = Files.newOutputStream(directory.resolve(ExportLayout.PAGES_FILE));
+                OutputStream rowsOutput = Files.newOutputStream(directory.resolve(ExportLayout.ROWS_FILE));
+                OutputStream readingsOutput = scope.isWithoutReadings
+                        ? OutputStream.nullOutputStream()
+                        : Files.newOutputStream(directory.resolve(ExportLayout.READINGS_FILE));
+                CsvWriter pages = new CsvWriter(pagesOutput, ExportLayout.PAGE_COLUMNS);
+                RowWriter rows = new RowWriter(rowsOutput, ExportLayout.ROW_COLUMNS);
+                CsvWriter readings = new CsvWriter(readingsOutput, ExportLayout.READING_COLUMNS);
+                Stream<Evidence> evidence = scope.isWithoutReadings
+                        ? client.streamRows(manifest, false).map(page -> new Evidence(page, List.of()))
+                        : client.streamEvidence(manifest)) {
+            Iterator<Evidence> iterator = evidence.iterator();
+            for (int pageIndex = 0; iterator.hasNext(); pageIndex++) {
+                Evidence page = iterator.next();
+                for (ResultRow row : page.rows()) {
+                    rows.writeRow(row);
+                    rowListener.accept(row);
+                }
+                writeReadings(readings, page, manifest.parameters());
+                String root = MerkleTree.computeRoot(
+                                page.rows().stream().map(RowCodec::hashRow).toList())
+                        .toString();
+                pages.addNumber(pageIndex).addText(root).endRow();
+                progress.finishPage();
+            }
+        }
+    }
+
+    private static void writeReadings(CsvWriter csv, Evidence page, VerificationParameters parameters)
+            throws IOException {
+        Map<Integer, String> intervalStarts = new HashMap<>();
+        for (int rowIndex = 0; rowIndex < page.readings().size(); rowIndex++) {
+            DeviceReadings readings = page.readings().get(rowIndex);
+            for (int index = 0; index < readings.intervalOffsets().length; index++) {
+                csv.addText(page.rows().get(rowIndex).participant().deviceId())
+                        .addText(intervalStarts.computeIfAbsent(
+                                readings.intervalOffsets()[index],
+                                offset ->
+                                        parameters.computeIntervalStart(offset).toString()))
+                        .addNumber(parameters.intervalSeconds())
+                        .addNumber(readings.energyWh()[index])
+                        .addText(ResultText.formatReadingFlags(readings.flags()[index]))
+                        .endRow();
+            }
+        }
+    }
+
+    private static void writeManifest(Path directory, SignedManifest manifest) throws IOException {
+        Files.createDirectories(directory);
+        Files.writeString(directory.resolve(ExportLayout.MANIFEST_FILE), manifest.document());
+        Files.write(
+                directory.resolve(ExportLayout.SIGNATURE_FILE), HexFormat.of().parseHex(manifest.signature()));
+    }
+}

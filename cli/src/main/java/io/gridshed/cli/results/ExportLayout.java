@@ -1,0 +1,37 @@
+package io.gridshed.cli.results;
+
+import com.google.common.collect.ImmutableList;
+import io.gridshed.core.results.RowCodec;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files of an export. */
+record ExportLayout(Path directory) {
+    static final String VERSION_PREFIX = "version-";
+    static final String MANIFEST_FILE = "manifest.json";
+    static final String SIGNATURE_FILE = "manifest.sig";
+    static final String PAGES_FILE = "pages.csv";
+    static final String ROWS_FILE = "rows.csv";
+    static final String READINGS_FILE = "readings.csv";
+
+    static final List<String> PAGE_COLUMNS = List.of("page", "root");
+    static final List<String> ROW_COLUMNS = ImmutableList.<String>builder()
+            .addAll(RowCodec.COLUMNS)
+            .add(RowWriter.ROW_HASH_COLUMN)
+            .build();
+    static final List<String> READING_COLUMNS =
+            List.of("device_id", "interval_start", "interval_seconds", "energy_wh", "flags");
+
+    /** Returns the directory of one of the center's versions. */
+    Path getVersionDirectory(int version) {
+        return directory.resolve(VERSION_PREFIX + version);
+    }
+
+    Path getRegionalDirectory(String region, int version) {
+        return directory.resolve("regions").resolve(region).resolve(VERSION_PREFIX + version);
+    }
+
+    Path getTotalsFile() {
+        return directory.resolve("totals.csv");
+    }
+}

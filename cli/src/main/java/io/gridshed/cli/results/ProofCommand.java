@@ -1,0 +1,115 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.VerificationParameters;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "proof",
+        description = "Show one device's row with its commands, readings, baseline and Merkle path, and recompute it.")
+final class ProofCommand extends OperatorCommand {
+    @Parameters(index = "0", paramLabel = "EVENT_ID")
+    private String eventId = "";
+
+    @Parameters(index = "1", paramLabel = "DEVICE_ID")
+    private String deviceId = "";
+
+    @Option(names = "--result-version", paramLabel = "N", description = "The version (default: the newest).")
+    private @Nullable Integer versionNumber;
+
+    private record RegionalProof(RegionalManifest manifest, DeviceProof proof) {}
+
+    @Override
+    protected int runCommand(OperatorClient operatorClient) throws IOException {
+        ResultsClient client = new ResultsClient(operatorClient);
+        ResultVersion version = VersionHistory.fetchHistory(client, eventId).getVersion(versionNumber);
+        RegionalProof regional = findProof(client, version);
+        printResult(new ProofDocument(version.event().signed(), regional.proof), out -> {
+            out.printf(
+                    "Event %s, version %d, hash %s%n",
+                    eventId,
+                    version.event().manifest().version(),
+                    version.event().hash());
+            printProof(out, regional.manifest, regional.proof);
+        });
+        Optional<String> defect = regional.proof.findDefect(regional.manifest);
+        getErr().println(defect.map(text -> "FAILED: " + text)
+                .orElse("The row was recomputed from these readings, and its Merkle path leads to the manifest."));
+        return defect.isPresent() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+    }
+
+    /** Asks each region in turn, since the device may have moved. An unreachable region matters only if none has it. */
+    private RegionalProof findProof(ResultsClient client, ResultVersion version) {
+        List<String> missingRegions = version.event().manifest().missingRegions();
+        ProblemException failure =
+                ProblemType.NOT_FOUND.createException("device_id=%s has no row in version %d of event_id=%s%s"
+                        .formatted(
+                                deviceId,
+                                version.event().manifest().version(),
+                                eventId,
+                                missingRegions.isEmpty() ? "" : ", which lacks the regions " + missingRegions));
+        for (PublishedManifest<RegionalManifest> regional : version.regions()) {
+            try {
+                return new RegionalProof(regional.manifest(), client.readProof(regional.manifest(), deviceId));
+            } catch (ProblemException e) {
+                if (e.getProblem().status() != ProblemType.NOT_FOUND.getStatusCode()) {
+                    failure = e;
+                }
+            }
+        }
+        throw failure;
+    }
+
+    private static void printProof(PrintWriter out, RegionalManifest manifest, DeviceProof proof) {
+        VerificationParameters parameters = manifest.parameters();
+        out.printf(
+                "Region %s, version %d, rows_root %s%n%n", manifest.region(), manifest.version(), manifest.rowsRoot());
+        List<String> fields = RowCodec.formatFields(proof.row());
+        for (int index = 0; index < fields.size(); index++) {
+            out.printf("%-24s%s%n", RowCodec.COLUMNS.get(index), fields.get(index));
+        }
+        String format = "%-26s %-10s %10s %12s  %s%n";
+        out.println();
+        out.printf(format, "INTERVAL_START", "PERIOD", "ENERGY_WH", "BASELINE_WH", "FLAGS");
+        DeviceReadings readings = proof.readings();
+        for (int index = 0; index < readings.intervalOffsets().length; index++) {
+            int offset = readings.intervalOffsets()[index];
+            Double baselineWh = offset >= 0 && offset < proof.baselineWh().size()
+                    ? proof.baselineWh().get(offset)
+                    : null;
+            out.printf(
+                    format,
+                    OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
+                    offset < 0 ? "history" : offset < parameters.countWindowIntervals() ? "event" : "after",
+                    readings.energyWh()[index],
+                    baselineWh == null ? "" : String.format(Locale.ROOT, "%.3f", baselineWh),
+                    ResultText.formatReadingFlags(readings.flags()[index]));
+        }
+        out.printf("%nMerkle path from the leaf %s%n", RowCodec.hashRow(proof.row()));
+        proof.merklePath()
+                .forEach(
+                        step -> out.printf("  %-5s %s%n", step.isSiblingLeft() ? "left" : "right", step.siblingHash()));
+        out.println();
+        out.println(ResultText.PRECISION_NOTE);
+    }
+}

@@ -1,0 +1,83 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultSummary;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.Verifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Checks the rows of one exported regional version against its authenticated manifest, a page at a time. */
+record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter progressOutput) {
+    /** Authenticates the rows and readings, and recomputes every row and total. */
+    void recomputeVersion(Consumer<ResultRow> rowListener) throws IOException {
+        Verifier verifier = new Verifier(manifest.parameters());
+        List<ControlSums> controlSums = List.of();
+        PageProgress progress = new PageProgress(progressOutput, "Checking", manifest);
+        try (ExportedPages pages = new ExportedPages(directory, manifest, true)) {
+            for (; pages.hasNextPage(); progress.finishPage()) {
+                ExportedPages.Page page = pages.readPage();
+                controlSums = ControlSums.mergeSums(
+                        controlSums,
+                        verifier.sumControls(page.listParticipants(), new InMemoryReadings(page.readings())));
+            }
+        }
+        ResultSummary summary = new ResultSummary();
+        progress = new PageProgress(progressOutput, "Recomputing", manifest);
+        try (ExportedPages pages = new ExportedPages(directory, manifest, true)) {
+            for (; pages.hasNextPage(); progress.finishPage()) {
+                ExportedPages.Page page = pages.readPage();
+                Verifier.VerifiedPage recomputed = verifier.computeRows(
+                        page.listParticipants(), new InMemoryReadings(page.readings()), controlSums);
+                compareRows(page, recomputed.rows());
+                summary.addSummary(ResultSummary.summarizePage(recomputed));
+                page.rows().forEach(rowListener);
+            }
+        }
+        compareField("totals", manifest.totals(), summary.computeTotals());
+        compareField("strata", manifest.strata(), summary.summarizeStrata(controlSums));
+    }
+
+    /** Authenticates the rows and checks their sums, which is all that is possible without the readings. */
+    void checkRows(Consumer<ResultRow> rowListener) throws IOException {
+        ResultSummary summary = new ResultSummary();
+        PageProgress progress = new PageProgress(progressOutput, "Checking", manifest);
+        try (ExportedPages pages = new ExportedPages(directory, manifest, false)) {
+            for (; pages.hasNextPage(); progress.finishPage()) {
+                pages.readPage().rows().forEach(rowListener.andThen(summary::addRow));
+            }
+        }
+        ResultTotals sums = summary.computeTotals();
+        compareField("totals.treated_count", manifest.totals().treatedCount(), sums.treatedCount());
+        compareField("totals.shed_wh", manifest.totals().shedWh(), sums.shedWh());
+        compareField("totals.rebound_wh", manifest.totals().reboundWh(), sums.reboundWh());
+    }
+
+    private void compareRows(ExportedPages.Page page, List<ResultRow> recomputedRows) {
+        for (int index = 0; index < recomputedRows.size(); index++) {
+            ResultRow row = page.rows().get(index);
+            if (!row.equals(recomputedRows.get(index))) {
+                throw new AuditFinding(
+                        directory.resolve(ExportLayout.ROWS_FILE) + ", line "
+                                + page.lineNumbers().get(index),
+                        "device_id=" + row.participant().deviceId() + " has "
+                                + RowCodec.describeDifference(row, recomputedRows.get(index)));
+            }
+        }
+    }
+
+    private void compareField(String name, Object stated, Object recomputed) {
+        if (!stated.equals(recomputed)) {
+            throw new AuditFinding(
+                    directory.resolve(ExportLayout.MANIFEST_FILE),
+                    "%s is %s, but the rows give %s".formatted(name, stated, recomputed));
+        }
+    }
+}

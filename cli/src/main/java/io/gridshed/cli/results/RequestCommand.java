@@ -1,0 +1,41 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultRequest;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.BaselineMethod;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "request",
+        description =
+                "Publish a version with all present data, unless the newest has it. Exits 3 if a region is missing.")
+final class RequestCommand extends OperatorCommand {
+    @Parameters(paramLabel = "EVENT_ID")
+    private String eventId = "";
+
+    @Option(
+            names = "--method",
+            paramLabel = "NAME",
+            description = "${COMPLETION-CANDIDATES} (default: the preceding version's, or the configured one).")
+    private @Nullable BaselineMethod method;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the manifest.")
+    private @Nullable String reason;
+
+    @Override
+    protected int runCommand(OperatorClient client) throws IOException {
+        ResultRequest request = new ResultRequest(method == null ? null : method.toString(), reason);
+        getErr().println("Verifying event " + eventId + "...");
+        ResultVersion version = new ResultsClient(client).requestVersion(eventId, request);
+        printResult(version, out -> ShowCommand.printVersion(out, version));
+        return version.event().manifest().missingRegions().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+    }
+}

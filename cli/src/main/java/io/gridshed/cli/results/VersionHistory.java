@@ -1,0 +1,58 @@
+package io.gridshed.cli.results;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.core.results.EventManifest.RegionReference;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowChange;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The center's versions of one event's result; there is at least one. */
+record VersionHistory(ResultsClient client, String eventId, List<ResultVersion> versions) {
+    record RegionalChange(String region, RowChange change) {}
+
+    static VersionHistory fetchHistory(ResultsClient client, String eventId) {
+        List<ResultVersion> versions = client.listVersions(eventId);
+        if (versions.isEmpty()) {
+            throw ProblemType.REFUSED.createException(
+                    "event_id=%s has no result yet. Once it has ended, run 'gridshed results request %s'."
+                            .formatted(eventId, eventId));
+        }
+        return new VersionHistory(client, eventId, versions);
+    }
+
+    /** @param number null for the newest version */
+    ResultVersion getVersion(@Nullable Integer number) {
+        if (number == null) {
+            return versions.getLast();
+        }
+        checkInput(
+                number >= 1 && number <= versions.size(),
+                "event_id=%s has no version %d; its versions are 1 to %d".formatted(eventId, number, versions.size()));
+        return versions.get(number - 1);
+    }
+
+    /** Streams the devices that differ between two versions. An {@code earlierNumber} of 0 stands for no version. */
+    Stream<RegionalChange> streamChanges(int earlierNumber, ResultVersion later) {
+        List<RegionReference> earlierRegions = earlierNumber == 0
+                ? List.of()
+                : getVersion(earlierNumber).event().manifest().regions();
+        return later.regions().stream().flatMap(regional -> {
+            RegionalManifest manifest = regional.manifest();
+            int baseVersion = earlierRegions.stream()
+                    .filter(reference -> reference.region().equals(manifest.region()))
+                    .mapToInt(RegionReference::version)
+                    .findFirst()
+                    .orElse(0);
+            return baseVersion == manifest.version()
+                    ? Stream.empty()
+                    : client.streamChanges(manifest, baseVersion)
+                            .map(change -> new RegionalChange(manifest.region(), change));
+        });
+    }
+}
