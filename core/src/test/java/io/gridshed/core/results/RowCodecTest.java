@@ -1,0 +1,54 @@
+package io.gridshed.core.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Bytes;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.core.verification.ResultRow;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RowCodecTest {
+    private static final ResultRow ROW = new ResultRow(
+            new Participant(
+                    "=Zähler, 1",
+                    7,
+                    "h1",
+                    "",
+                    "thermostat",
+                    2,
+                    true,
+                    "curtail@2026-08-14T21:00:00Z#9",
+                    List.of(new IntervalRange(0, 1), new IntervalRange(5, 9))),
+            BaselineMethod.PJM_4_OF_5,
+            -12,
+            400,
+            30,
+            0,
+            1,
+            List.of(2, 3, 4, 7),
+            "add -5/3",
+            ImmutableSet.of(ResultFlag.FALLBACK, ResultFlag.MISSING_READINGS),
+            44,
+            "ab");
+
+    @Test
+    void decodesWhatItEncodes() {
+        byte[] encoded = RowCodec.encodeFields(RowCodec.formatFields(ROW));
+
+        assertThat(RowCodec.decodeRows(Bytes.concat(encoded, encoded))).containsExactly(ROW, ROW);
+    }
+
+    /** Published hashes depend on this text, so a change needs a new format version. */
+    @Test
+    void keepsTheCanonicalText() {
+        assertThat(String.join("|", RowCodec.formatFields(ROW)))
+                .isEqualTo("=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
+                        + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab");
+        assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
+    }
+}

@@ -1,0 +1,81 @@
+package io.gridshed.core.verification;
+
+import io.gridshed.core.readings.ReadingFlags;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds devices with hourly readings around one event in Chicago, and runs the verifier on them. */
+final class HourlyReadings {
+    static final ZoneId CHICAGO = ZoneId.of("America/Chicago");
+
+    /** Returns the energy of one hour, or null if the reading is missing. */
+    @FunctionalInterface
+    interface Load {
+        Integer getWattHours(int daysAgo, int hour);
+    }
+
+    private final ZonedDateTime start;
+    private final int hourCount;
+    private final List<Participant> participants = new ArrayList<>();
+    private final List<DeviceReadings> readings = new ArrayList<>();
+    List<Integer> eventDaysAgo = List.of();
+    List<Integer> holidaysAgo = List.of();
+    int minimumControlCount = 1;
+
+    HourlyReadings(String localStart, int hourCount) {
+        start = LocalDateTime.parse(localStart).atZone(CHICAGO);
+        this.hourCount = hourCount;
+    }
+
+    HourlyReadings addTreated(Load load) {
+        return addDevice("thermostat", true, load);
+    }
+
+    HourlyReadings addControl(Load load) {
+        return addDevice("thermostat", false, load);
+    }
+
+    HourlyReadings addDevice(String type, boolean isTreated, Load load) {
+        var builder = new DeviceReadings.Builder();
+        for (int offset = -47 * 24; offset < 24; offset++) {
+            ZonedDateTime time = start.plusHours(offset);
+            int daysAgo = (int) ChronoUnit.DAYS.between(time.toLocalDate(), start.toLocalDate());
+            Integer wattHours = load.getWattHours(daysAgo, time.getHour());
+            if (wattHours != null) {
+                builder.acceptReading(offset, wattHours, ReadingFlags.PRESENT);
+            }
+        }
+        int index = participants.size();
+        participants.add(new Participant("d" + index, index, "", "", type, 0, isTreated, "", List.of()));
+        readings.add(builder.build(index));
+        return this;
+    }
+
+    /** Returns the row of the first device. */
+    ResultRow computeRow(BaselineMethod method) {
+        var verifier = new Verifier(new VerificationParameters(
+                method,
+                start.toInstant(),
+                start.toInstant().plus(Duration.ofHours(hourCount)),
+                3600,
+                CHICAGO,
+                convertToDates(holidaysAgo),
+                convertToDates(eventDaysAgo),
+                VerificationParameters.MAX_LOOK_BACK_DAYS,
+                minimumControlCount));
+        var loader = new InMemoryReadings(readings);
+        return verifier.computeRows(participants, loader, verifier.sumControls(participants, loader))
+                .rows()
+                .getFirst();
+    }
+
+    private List<LocalDate> convertToDates(List<Integer> daysAgo) {
+        return daysAgo.stream().map(days -> start.toLocalDate().minusDays(days)).toList();
+    }
+}
