@@ -13,7 +13,8 @@ public final class ReadingBatch {
     /** The largest size of one encoded chunk. */
     public static final int MAX_CHUNK_BYTES = Short.MAX_VALUE;
 
-    private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
+    /** What each chunk adds to the size of a batch besides its own length. */
+    public static final int CHUNK_HEADER_BYTES = Integer.BYTES + Short.BYTES;
 
     private ByteBuffer buffer = ByteBuffer.allocate(256);
 
@@ -25,15 +26,15 @@ public final class ReadingBatch {
 
     /** Returns whether a chunk of {@code length} bytes still fits. */
     public boolean hasRoomFor(int length) {
-        return buffer.position() + HEADER_BYTES + length <= MAX_BYTES;
+        return buffer.position() + CHUNK_HEADER_BYTES + length <= MAX_BYTES;
     }
 
     /** Copies one encoded {@code ReadingChunk}, which the caller has validated, from {@code bytes}. */
     public void add(int deviceIndex, byte[] bytes, int offset, int length) {
         checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
         checkArgument(length <= MAX_CHUNK_BYTES && hasRoomFor(length), "A chunk of length=%s does not fit", length);
-        if (buffer.remaining() < HEADER_BYTES + length) {
-            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + HEADER_BYTES + length);
+        if (buffer.remaining() < CHUNK_HEADER_BYTES + length) {
+            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + CHUNK_HEADER_BYTES + length);
             buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), capacity)).position(buffer.position());
         }
         buffer.putInt(deviceIndex).putShort((short) length).put(bytes, offset, length);

@@ -12,6 +12,7 @@ import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executors;
@@ -82,6 +83,11 @@ public final class RegionReadings implements AutoCloseable {
     /** Returns the readings log, for status, leadership and membership, and for the entries of results. */
     public ReplicatedLog getResultsLog() {
         return new ResultsLog(log);
+    }
+
+    /** Returns the service through which the center imports and corrects readings. */
+    public BindableService getService() {
+        return new ReadingFileService(control, validator, sink, log);
     }
 
     @Override

@@ -1,0 +1,67 @@
+package io.gridshed.api.readings;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MappingIterator;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends readings files to the center. Each call blocks and returns the last report. */
+public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> progressListener) {
+    public static final String IMPORT_PATH = "/v1/readings";
+    public static final String CORRECTION_PATH = "/v1/reading-corrections";
+
+    /**
+     * A readings file and how to read it.
+     *
+     * @param timeZone of times without a UTC offset; null requires an offset
+     * @param region receives all rows; null selects each device's present region
+     * @param isDryRun whether to check the file and change nothing
+     */
+    public record Upload(
+            Path file, @Nullable ZoneId timeZone, @Nullable String region, boolean isDryRun) {}
+
+    public ReadingFileReport importReadings(Upload upload) {
+        return send(ApiRequest.of("POST", IMPORT_PATH), upload);
+    }
+
+    public ReadingFileReport correctReadings(Upload upload, String reason, String idempotencyKey) {
+        return send(
+                ApiRequest.of("POST", CORRECTION_PATH)
+                        .withQuery("reason", reason)
+                        .withIdempotencyKey(idempotencyKey),
+                upload);
+    }
+
+    private ReadingFileReport send(ApiRequest target, Upload upload) {
+        ApiRequest request = target.withQuery("file_name", upload.file().getFileName())
+                .withQuery("time_zone", upload.timeZone())
+                .withQuery("region", upload.region())
+                .withQuery("dry_run", upload.isDryRun())
+                .withFile(Route.CSV, upload.file());
+        String cause = "the response has no outcome";
+        try (MappingIterator<ReadingFileReport> reports = Mappers.JSON
+                .readerFor(ReadingFileReport.class)
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValues(client.openResponse(request))) {
+            while (reports.hasNextValue()) {
+                ReadingFileReport report = reports.nextValue();
+                if (report.outcome() != null) {
+                    return report;
+                }
+                progressListener.accept(report);
+            }
+        } catch (IOException e) {
+            cause = e.toString();
+        }
+        throw ProblemType.OUTCOME_UNKNOWN.createException(
+                "The connection failed (" + cause + "); send " + upload.file() + " again");
+    }
+}

@@ -1,0 +1,183 @@
+package io.gridshed.center.readings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.readings.ReadingFileReport;
+import io.gridshed.api.readings.ReadingsClient;
+import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.proto.CorrectionRecord;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that import and correct readings. A file is checked whole before any of it is stored. */
+public final class CenterReadings {
+    private static final long MAX_FILE_BYTES = 16L << 30;
+    private static final int MAX_REASON_LENGTH = 500;
+    private static final int MAX_CONCURRENT_FILE_COUNT = 4;
+
+    private final NodeContext context;
+    private final Supplier<DeviceDirectory> currentDirectory;
+    private final AuditRecorder audit;
+    private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILE_COUNT);
+
+    /** Commits an entry to the audit log, or throws. */
+    @FunctionalInterface
+    public interface AuditRecorder {
+        void recordAction(String principal, String action, Object arguments);
+    }
+
+    /** @param currentDirectory returns the directory after a read barrier */
+    public CenterReadings(NodeContext context, Supplier<DeviceDirectory> currentDirectory, AuditRecorder audit) {
+        this.context = context;
+        this.currentDirectory = currentDirectory;
+        this.audit = audit;
+    }
+
+    public List<Route> getRoutes() {
+        var reports = new Route.Content(Route.JSON_LINES, ReadingFileReport.class);
+        return List.of(
+                defineRoute(ReadingsClient.IMPORT_PATH, "Import past readings from a CSV file")
+                        .respondWith(reports, (request, output) -> acceptFile(request, null, output)),
+                defineRoute(ReadingsClient.CORRECTION_PATH, "Replace readings with those of a CSV file")
+                        .addQueryParameter("reason", "Why the readings change. Required.")
+                        .respondWith(reports, (request, output) -> acceptFile(request, getReason(request), output)));
+    }
+
+    private static Route.Builder defineRoute(String path, String summary) {
+        return Route.define("POST", path, Role.ADMINISTRATOR, summary)
+                .acceptStream(Route.CSV, MAX_FILE_BYTES)
+                .addQueryParameter("dry_run", "If true, check the file and change nothing.")
+                .addQueryParameter("file_name", "The name that errors and the audit log use.")
+                .addQueryParameter("time_zone", "The time zone of times without a UTC offset.")
+                .addQueryParameter("region", "The region that owned the devices, if they have moved since.");
+    }
+
+    /** @param reason null for an import */
+    private void acceptFile(Request request, @Nullable String reason, OutputStream output) throws IOException {
+        if (!filePermits.tryAcquire()) {
+            throw ProblemType.REFUSED.createException(
+                    "This node is already processing " + MAX_CONCURRENT_FILE_COUNT + " readings files");
+        }
+        try (SeekableByteChannel batches = openTemporaryFile()) {
+            String fileName = request.findQueryParameter("file_name").orElse("request body");
+            boolean isDryRun = request.getBooleanQueryParameter("dry_run");
+            String idempotencyKey = request.getIdempotencyKey();
+            String principal = request.getPrincipal().name();
+            ReadingFileParser.Options options = createOptions(request, reason != null);
+            Map<String, Long> readingCounts;
+            try (CsvReader reader = CsvReader.open(request.openBody(), fileName, ReadingFileParser.COLUMNS)) {
+                readingCounts = new ReadingFileParser(reader, options, Channels.newOutputStream(batches)).parseRows();
+            }
+            var delivery = new ReadingFileDelivery(
+                    batches,
+                    readingCounts,
+                    batch -> {
+                        ReadingFileBatch.Builder complete = batch.toBuilder().setFileName(fileName);
+                        if (reason != null) {
+                            complete.setCorrection(createCorrection(batch, idempotencyKey, principal, reason));
+                        }
+                        return complete.build();
+                    },
+                    context.channels()::getSiteClient,
+                    output);
+            delivery.checkBatches();
+            if (isDryRun) {
+                delivery.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.");
+                return;
+            }
+            audit.recordAction(
+                    principal,
+                    reason == null ? "import_readings" : "correct_readings",
+                    reason == null ? List.of(fileName, readingCounts) : List.of(fileName, readingCounts, reason));
+            delivery.storeBatches();
+        } finally {
+            filePermits.release();
+        }
+    }
+
+    private ReadingFileParser.Options createOptions(Request request, boolean isCorrection) {
+        Optional<String> namedRegion = request.findQueryParameter("region")
+                .map(region -> context.config().getRegion(region).name());
+        DeviceDirectory directory = currentDirectory.get();
+        return new ReadingFileParser.Options(
+                new ReadingGrid(context.config().readingIntervalS()),
+                request.findQueryParameter("time_zone")
+                        .map(CenterReadings::parseTimeZone)
+                        .orElse(null),
+                isCorrection,
+                deviceId -> {
+                    int index = directory.findDeviceIndex(deviceId);
+                    return index == DeviceIdTable.NOT_FOUND
+                            ? Optional.empty()
+                            : Optional.of(namedRegion.orElse(directory.getRegion(index)));
+                });
+    }
+
+    /** The identifier covers the content too, so that a reused key cannot make a different correction vanish. */
+    private CorrectionRecord createCorrection(
+            ReadingFileBatch batch, String idempotencyKey, String principal, String reason) {
+        String contentHash = Hashing.sha256()
+                .newHasher()
+                .putBytes(batch.toByteArray())
+                .putString(reason, UTF_8)
+                .hash()
+                .toString();
+        return CorrectionRecord.newBuilder()
+                .setRequestId(idempotencyKey + "/" + contentHash)
+                .setPrincipal(principal)
+                .setReason(reason)
+                .setTimeMillis(context.timeSource().getEpochMillis())
+                .setReadingCount(batch.getReadingCount())
+                .build();
+    }
+
+    private SeekableByteChannel openTemporaryFile() throws IOException {
+        return Files.newByteChannel(
+                Files.createDirectories(context.dataDirectory()).resolve("readings-" + UUID.randomUUID()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    private static String getReason(Request request) {
+        String reason = request.findQueryParameter("reason").orElse("").strip();
+        if (reason.isEmpty() || reason.length() > MAX_REASON_LENGTH) {
+            throw new InvalidInputException("reason must have 1 to " + MAX_REASON_LENGTH + " characters");
+        }
+        return reason;
+    }
+
+    private static ZoneId parseTimeZone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException e) {
+            throw new InvalidInputException("time_zone='" + name + "' is not a zone such as America/Chicago");
+        }
+    }
+}

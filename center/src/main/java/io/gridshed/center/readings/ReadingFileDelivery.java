@@ -1,0 +1,108 @@
+package io.gridshed.center.readings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.readings.ReadingFileReport;
+import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc;
+import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc.RegionReadingsServiceBlockingStub;
+import io.gridshed.api.rpc.SiteClient;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the batches of one parsed file to the regions, in file order: once to be checked, then to be stored. */
+final class ReadingFileDelivery {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(5);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+    private final SeekableByteChannel batches;
+    private final Map<String, Long> readingCountByRegion;
+    private final UnaryOperator<ReadingFileBatch> batchCompleter;
+    private final Function<String, SiteClient> regionClients;
+    private final OutputStream reportOutput;
+    private long storedCount;
+
+    /** @param batchCompleter adds the fields that all batches of the request share */
+    ReadingFileDelivery(
+            SeekableByteChannel batches,
+            Map<String, Long> readingCountByRegion,
+            UnaryOperator<ReadingFileBatch> batchCompleter,
+            Function<String, SiteClient> regionClients,
+            OutputStream reportOutput) {
+        this.batches = batches;
+        this.readingCountByRegion = readingCountByRegion;
+        this.batchCompleter = batchCompleter;
+        this.regionClients = regionClients;
+        this.reportOutput = reportOutput;
+    }
+
+    /** Throws if a region refuses a batch or is unreachable. */
+    void checkBatches() throws IOException {
+        batches.position(0);
+        for (ReadingFileBatch batch = readBatch(); batch != null; batch = readBatch()) {
+            callRegion(batch, RegionReadingsServiceBlockingStub::checkReadings);
+        }
+    }
+
+    /** Stores the batches, and reports progress and the outcome. */
+    void storeBatches() throws IOException {
+        batches.position(0);
+        var sinceReport = Stopwatch.createStarted();
+        for (ReadingFileBatch batch = readBatch(); batch != null; batch = readBatch()) {
+            try {
+                callRegion(batch, RegionReadingsServiceBlockingStub::storeReadings);
+            } catch (StatusRuntimeException e) {
+                sendReport(
+                        Outcome.UNKNOWN,
+                        "Region %s did not confirm a batch (%s). Send the same file again; nothing counts twice."
+                                .formatted(batch.getRegion(), e.getStatus().getDescription()));
+                return;
+            }
+            storedCount += batch.getReadingCount();
+            if (sinceReport.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
+                sendReport(null, null);
+                sinceReport.reset().start();
+            }
+        }
+        sendReport(Outcome.ACKNOWLEDGED, null);
+    }
+
+    void sendReport(@Nullable Outcome outcome, @Nullable String detail) throws IOException {
+        long readingCount = readingCountByRegion.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        var report = new ReadingFileReport(outcome, detail, readingCount, storedCount, readingCountByRegion);
+        reportOutput.write((Mappers.JSON.writeValueAsString(report) + "\n").getBytes(UTF_8));
+        reportOutput.flush();
+    }
+
+    private @Nullable ReadingFileBatch readBatch() throws IOException {
+        InputStream input = Channels.newInputStream(batches);
+        ReadingFileBatch batch = ReadingFileBatch.parseDelimitedFrom(input);
+        return batch == null ? null : batchCompleter.apply(batch);
+    }
+
+    private void callRegion(
+            ReadingFileBatch batch, BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, Object> method) {
+        regionClients
+                .apply(batch.getRegion())
+                .call(
+                        CALL_TIMEOUT,
+                        HEDGE_DELAY,
+                        channel -> method.apply(RegionReadingsServiceGrpc.newBlockingStub(channel), batch));
+    }
+}

@@ -1,0 +1,61 @@
+package io.gridshed.cli.readings;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.readings.ReadingFileReport;
+import io.gridshed.api.readings.ReadingsClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that sends a readings file to the center. */
+abstract class ReadingFileCommand extends OperatorCommand {
+    @Parameters(
+            paramLabel = "FILE",
+            description = "CSV with device_id, interval_start, interval_seconds and energy_wh.")
+    private @Nullable Path file;
+
+    @Option(names = "--time-zone", paramLabel = "ZONE", description = "The time zone of times without a UTC offset.")
+    private @Nullable ZoneId timeZone;
+
+    @Option(
+            names = "--owner-region",
+            paramLabel = "REGION",
+            description = "The region that owned the devices at the time, if they have moved since.")
+    private @Nullable String region;
+
+    @Option(names = "--dry-run", description = "Check the file and change nothing.")
+    private boolean isDryRun;
+
+    abstract ReadingFileReport sendFile(ReadingsClient client, ReadingsClient.Upload upload);
+
+    @Override
+    protected final int runCommand(OperatorClient client) throws IOException {
+        Path path = requireNonNull(file);
+        if (!Files.isRegularFile(path)) {
+            throw new InvalidInputException(path + " is not a file");
+        }
+        getErr().println("Checking " + path);
+        var readingsClient = new ReadingsClient(client, progress -> getErr().println(describeProgress(progress)));
+        ReadingFileReport report =
+                sendFile(readingsClient, new ReadingsClient.Upload(path, timeZone, region, isDryRun));
+        printResult(
+                report,
+                out -> out.println((describeProgress(report) + " " + requireNonNullElse(report.detail(), "")).strip()));
+        return report.outcome() == Outcome.ACKNOWLEDGED ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+    }
+
+    private static String describeProgress(ReadingFileReport report) {
+        return "Stored %,d of %,d readings.".formatted(report.storedCount(), report.readingCount());
+    }
+}
