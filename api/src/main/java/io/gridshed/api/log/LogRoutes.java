@@ -1,0 +1,99 @@
+package io.gridshed.api.log;
+
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.ReplicatedLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The routes that change the members or the leader of the answering node's logs.
+ *
+ * @param logs by {@link LogKind#getLogName}
+ */
+public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
+    public static final String MEMBERS_PATH = "/v1/logs/members";
+    public static final String LEADERSHIP_TRANSFER_PATH = "/v1/logs/leadership-transfers";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogRoutes.class);
+
+    /** All nodes that the site is to have, as in {@code cluster.yaml}. */
+    public record MembersRequest(List<NodeConfig> nodes) {}
+
+    /** The identifiers of each log's members. */
+    public record Members(Map<String, List<String>> nodeIdsByLog) {}
+
+    public List<Route> createRoutes() {
+        return List.of(
+                Route.define("GET", MEMBERS_PATH, Role.VIEWER, "List the members of the site's logs")
+                        .respondWithJson(Members.class, _ -> getMembers()),
+                Route.define("PUT", MEMBERS_PATH, Role.ADMINISTRATOR, "Replace the members of the site's logs")
+                        .acceptJson(MembersRequest.class)
+                        .respondWithJson(Members.class, this::setMembers),
+                Route.define("POST", LEADERSHIP_TRANSFER_PATH, Role.ADMINISTRATOR, "Make this node lead no log")
+                        .respondWithJson(Members.class, this::transferLeadership));
+    }
+
+    private Members getMembers() {
+        Map<String, List<String>> nodeIds = new TreeMap<>();
+        logs.forEach((name, log) -> nodeIds.put(
+                name, log.getStatus().members().stream().map(LogPeer::nodeId).toList()));
+        return new Members(nodeIds);
+    }
+
+    private Members setMembers(Request request) throws IOException {
+        String site = context.node().site();
+        List<NodeConfig> nodes = request.readJson(MembersRequest.class).nodes();
+        if (nodes == null || nodes.stream().anyMatch(node -> node == null || !node.site().equals(site))) {
+            throw new InvalidInputException("nodes must list nodes of site=" + site);
+        }
+        ClusterConfig config = createConfig(nodes);
+        LOG.warn("principal={} sets the members of site={} to {}", request.getPrincipal().name(), site, nodes);
+        for (LogKind kind : LogKind.getKinds(context.node())) {
+            ReplicatedLog log = Objects.requireNonNull(logs.get(kind.getLogName()));
+            awaitChange(kind.getLogName(), log.changeMembers(kind.getPeers(config, site)));
+        }
+        return getMembers();
+    }
+
+    private ClusterConfig createConfig(List<NodeConfig> siteNodes) {
+        Stream<NodeConfig> otherNodes =
+                context.config().nodes().stream().filter(node -> !node.site().equals(context.node().site()));
+        try {
+            return context.config().withNodes(Stream.concat(otherNodes, siteNodes.stream()).toList());
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("nodes is invalid: " + e.getMessage());
+        }
+    }
+
+    private Members transferLeadership(Request request) {
+        LOG.warn("principal={} requests a leadership transfer", request.getPrincipal().name());
+        logs.forEach((name, log) -> awaitChange(name, log.transferLeadership()));
+        return getMembers();
+    }
+
+    private static void awaitChange(String logName, CompletableFuture<Void> change) {
+        try {
+            change.join();
+        } catch (CompletionException e) {
+            throw ProblemType.OUTCOME_UNKNOWN.createException(
+                    "Log " + logName + " did not confirm the change, which may be repeated: " + e.getMessage());
+        }
+    }
+}

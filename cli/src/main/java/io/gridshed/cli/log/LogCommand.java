@@ -1,0 +1,111 @@
+package io.gridshed.cli.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.log.LogRoutes;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.replication.raft.RaftLog;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code log} command group. */
+@Command(name = "log", description = "Change the members or the leader of a site's replicated logs.")
+public final class LogCommand {
+    /** A new member receives the whole store before the change commits. */
+    private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofMinutes(30);
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Command(name = "set-members", description = "Make a site's nodes in cluster.yaml the members of its logs.")
+    int setMembers(
+            @Mixin DataDirectoryOption dataDirectory,
+            @Option(names = "--site", required = true, paramLabel = "SITE", description = "A region, or center.")
+                    String site) {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterConfig config = directory.readConfig();
+        if (!config.getSiteNames().contains(site)) {
+            throw new InvalidInputException("--site=" + site + " must be one of " + config.getSiteNames());
+        }
+        List<NodeConfig> nodes = config.getSiteNodes(site);
+        getErr().println("Waiting for the new members to catch up");
+        ApiRequest request = ApiRequest.of("PUT", LogRoutes.MEMBERS_PATH)
+                .withJson(new LogRoutes.MembersRequest(nodes))
+                .withAttemptTimeout(MEMBERSHIP_CHANGE_TIMEOUT);
+        return sendRequest(
+                directory,
+                nodes,
+                request,
+                "The members of " + site + " are " + nodes.stream().map(NodeConfig::id).toList() + ".");
+    }
+
+    @Command(name = "transfer-leadership", description = "Make a node lead no log, for example before its restart.")
+    int transferLeadership(
+            @Mixin DataDirectoryOption dataDirectory,
+            @Option(names = "--node", required = true, paramLabel = "ID", description = "The node.") String nodeId) {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        return sendRequest(
+                directory,
+                List.of(directory.readConfig().getNode(nodeId)),
+                ApiRequest.of("POST", LogRoutes.LEADERSHIP_TRANSFER_PATH),
+                nodeId + " leads no log.");
+    }
+
+    @Command(
+            name = "accept-data-loss",
+            description = "Let a stopped node trust its own disk at its next start, instead of waiting for a voter that"
+                    + " is lost for good. If that disk is an old copy, acknowledged changes can be lost."
+                    + " Run this on the node's machine.")
+    int acceptDataLoss(
+            @Mixin DataDirectoryOption dataDirectory,
+            @Option(names = "--node", required = true, paramLabel = "ID", description = "The node.") String nodeId) {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterConfig config = directory.readConfig();
+        NodeConfig node = config.getNode(nodeId);
+        try {
+            for (LogKind kind : LogKind.getKinds(node)) {
+                RaftLog.acceptDataLoss(
+                        kind.getOptions(config, node, directory.getSecrets(), directory.getNodeDirectory(nodeId)));
+            }
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("--node=" + nodeId + ": " + e.getMessage());
+        }
+        getOut().println(nodeId + " will trust its disk at its next start.");
+        return ExitStatus.SUCCESS;
+    }
+
+    private int sendRequest(ClusterDirectory directory, List<NodeConfig> nodes, ApiRequest request, String result) {
+        try (var client = OperatorClient.connect(directory, nodes, OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
+            client.send(request, LogRoutes.Members.class);
+            getOut().println(result);
+            return ExitStatus.SUCCESS;
+        } catch (ProblemException e) {
+            getErr().println("gridshed: " + e.getMessage());
+            return e.getProblem().status() >= 500 ? ExitStatus.PENDING : ExitStatus.FAILURE;
+        }
+    }
+
+    private PrintWriter getOut() {
+        return requireNonNull(spec).commandLine().getOut();
+    }
+
+    private PrintWriter getErr() {
+        return requireNonNull(spec).commandLine().getErr();
+    }
+}
