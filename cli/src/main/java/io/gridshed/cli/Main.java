@@ -10,6 +10,8 @@ import io.gridshed.cli.device.DeviceCommand;
 import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
+import io.gridshed.cli.log.LogCommand;
+import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.results.ResultsCommand;
 import io.gridshed.cli.token.TokenCommand;
@@ -40,7 +42,9 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             AuditCommand.class,
             ResultsCommand.class,
-            BaselineCommand.class
+            BaselineCommand.class,
+            ReadingsCommand.class,
+            LogCommand.class
         })
 public final class Main {
     private Main() {}

@@ -3,6 +3,7 @@ package io.gridshed.region;
 import com.google.common.io.Closer;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
+import io.gridshed.api.log.LogRoutes;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.rpc.RpcServer;
@@ -61,6 +62,7 @@ public final class RegionNode implements AutoCloseable {
         List<BindableService> services = new ArrayList<>(control.createServices(scheduler));
         services.addAll(gateway.getServices());
         services.add(results.getService());
+        services.add(readings.getService());
         closer.register(RpcServer.start(context.node(), context.secrets(), services)::close);
 
         List<Route> routes = new ArrayList<>(results.getRoutes());
@@ -70,6 +72,7 @@ public final class RegionNode implements AutoCloseable {
                 control.getLog(),
                 LogKind.READINGS.getLogName(),
                 readings.getResultsLog());
+        routes.addAll(new LogRoutes(context, logs).createRoutes());
         closer.register(HttpServer.start(context, logs, control::isTokenRevoked, routes)::close);
     }
 }

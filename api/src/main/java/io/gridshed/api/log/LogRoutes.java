@@ -60,11 +60,16 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
     private Members setMembers(Request request) throws IOException {
         String site = context.node().site();
         List<NodeConfig> nodes = request.readJson(MembersRequest.class).nodes();
-        if (nodes == null || nodes.stream().anyMatch(node -> node == null || !node.site().equals(site))) {
+        if (nodes == null
+                || nodes.stream().anyMatch(node -> node == null || !node.site().equals(site))) {
             throw new InvalidInputException("nodes must list nodes of site=" + site);
         }
         ClusterConfig config = createConfig(nodes);
-        LOG.warn("principal={} sets the members of site={} to {}", request.getPrincipal().name(), site, nodes);
+        LOG.warn(
+                "principal={} sets the members of site={} to {}",
+                request.getPrincipal().name(),
+                site,
+                nodes);
         for (LogKind kind : LogKind.getKinds(context.node())) {
             ReplicatedLog log = Objects.requireNonNull(logs.get(kind.getLogName()));
             awaitChange(kind.getLogName(), log.changeMembers(kind.getPeers(config, site)));
@@ -73,17 +78,20 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
     }
 
     private ClusterConfig createConfig(List<NodeConfig> siteNodes) {
-        Stream<NodeConfig> otherNodes =
-                context.config().nodes().stream().filter(node -> !node.site().equals(context.node().site()));
+        Stream<NodeConfig> otherNodes = context.config().nodes().stream()
+                .filter(node -> !node.site().equals(context.node().site()));
         try {
-            return context.config().withNodes(Stream.concat(otherNodes, siteNodes.stream()).toList());
+            return context.config()
+                    .withNodes(Stream.concat(otherNodes, siteNodes.stream()).toList());
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("nodes is invalid: " + e.getMessage());
         }
     }
 
     private Members transferLeadership(Request request) {
-        LOG.warn("principal={} requests a leadership transfer", request.getPrincipal().name());
+        LOG.warn(
+                "principal={} requests a leadership transfer",
+                request.getPrincipal().name());
         logs.forEach((name, log) -> awaitChange(name, log.transferLeadership()));
         return getMembers();
     }

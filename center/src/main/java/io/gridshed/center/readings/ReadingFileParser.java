@@ -116,7 +116,8 @@ final class ReadingFileParser {
         if (start.isBefore(Instant.EPOCH) || start.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
             throw startColumn.createError("is out of range");
         }
-        if (start.get(ChronoField.NANO_OF_SECOND) != 0 || !options.grid().isAligned(start.toEpochMilli(), intervalSeconds)) {
+        if (start.get(ChronoField.NANO_OF_SECOND) != 0
+                || !options.grid().isAligned(start.toEpochMilli(), intervalSeconds)) {
             throw startColumn.createError("is not a multiple of reading_interval_s=" + intervalSeconds);
         }
         return start.toEpochMilli();

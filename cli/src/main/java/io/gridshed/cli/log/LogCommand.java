@@ -52,7 +52,8 @@ public final class LogCommand {
                 directory,
                 nodes,
                 request,
-                "The members of " + site + " are " + nodes.stream().map(NodeConfig::id).toList() + ".");
+                "The members of " + site + " are "
+                        + nodes.stream().map(NodeConfig::id).toList() + ".");
     }
 
     @Command(name = "transfer-leadership", description = "Make a node lead no log, for example before its restart.")
