@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -114,7 +115,10 @@ final class TestGroup implements AutoCloseable {
     }
 
     void stop(int... nodes) {
-        IntStream.of(nodes).parallel().forEach(node -> logs.remove(node).close());
+        try (var executor =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+            IntStream.of(nodes).mapToObj(logs::remove).forEach(log -> executor.execute(log::close));
+        }
     }
 
     ReplicatedLog getLog(int node) {

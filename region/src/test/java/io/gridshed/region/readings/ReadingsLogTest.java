@@ -1,0 +1,215 @@
+package io.gridshed.region.readings;
+
+import static io.gridshed.region.readings.TestBatches.GRID;
+import static io.gridshed.region.readings.TestBatches.createBatch;
+import static io.gridshed.region.readings.TestBatches.createChunk;
+import static io.gridshed.region.readings.TestBatches.pack;
+import static io.gridshed.region.readings.TestBatches.toMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.readings.proto.CorrectionEntry;
+import io.gridshed.core.readings.proto.CorrectionRecord;
+import io.gridshed.core.readings.proto.ReadingsEntry;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.StateMachine;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReadingsLogTest {
+    private static final int PARTITION = GRID.getIntervalsPerPartition();
+    private static final int NOW_INTERVAL = 1000;
+
+    @TempDir
+    Path directory;
+
+    private final List<SegmentStore> stores = new ArrayList<>();
+    private final LastEntryStateMachine results = new LastEntryStateMachine();
+    private long pinnedMillis = -1;
+    private ReadingsStateMachine readings;
+    private InMemoryLog log;
+    private LogReadingSink sink;
+
+    @BeforeEach
+    void startLog() throws IOException {
+        readings = createStateMachine(GRID, results);
+        log = new InMemoryLog(readings);
+        // Device n is rated at n * 10 kW.
+        var validator = new ReadingValidator(
+                GRID, ReadingSettings.DEFAULT, device -> device * 10_000, () -> toMillis(NOW_INTERVAL));
+        sink = new LogReadingSink(log, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+    }
+
+    @AfterEach
+    void closeStores() {
+        stores.forEach(SegmentStore::close);
+    }
+
+    @Test
+    void countsFirstValueAndFlagsLaterDifferentOneFromItsCut() {
+        long firstCut = upload(0, createChunk(0, 10, 20));
+        long secondCut = upload(0, createChunk(0, 10, 99, 30));
+
+        assertThat(describe(readings, firstCut, 0)).containsExactly("10", "20", "missing");
+        assertThat(describe(readings, secondCut, 0)).containsExactly("10", "20 conflict", "30");
+    }
+
+    @Test
+    void flagsValuesAboveBothPowerLimits() {
+        // In 300 s, 24 kW is 2,000 Wh, and four times 30 kW is 10,000 Wh.
+        upload(0, createChunk(0, 2000, 2001, -2001));
+        long cut = upload(3, createChunk(0, 2001, 10_000, 10_001));
+
+        assertThat(describe(readings, cut, 0)).containsExactly("2000", "2001 impossible", "-2001 impossible");
+        assertThat(describe(readings, cut, 3)).containsExactly("2001", "10000", "10001 impossible");
+    }
+
+    @Test
+    void appliesEachCorrectionOnceAndKeepsEarlierCuts() {
+        long uploadCut = upload(0, createChunk(0, 9999));
+        correct("first", createChunk(0, 11, 12));
+        correct("second", createChunk(0, 21));
+        correct("first", createChunk(0, 11, 12));
+        long cut = upload(0, createChunk(0, 5, 5));
+
+        assertThat(describe(readings, uploadCut, 0)).containsExactly("9999 impossible", "missing", "missing");
+        assertThat(describe(readings, cut, 0)).containsExactly("21 corrected", "12 corrected", "missing");
+        assertThat(readings.listCorrections())
+                .extracting(CorrectionRecord::getLogIndex)
+                .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void reportsLastChangeByInterval() {
+        long first = upload(0, createChunk(0, 1, 1, 1));
+        long second = upload(1, createChunk(2, 1, 1));
+
+        assertThat(readings.getLastChangeIndex(toMillis(0), toMillis(2))).isEqualTo(first);
+        assertThat(readings.getLastChangeIndex(toMillis(0), toMillis(3))).isEqualTo(second);
+        assertThat(readings.getLastChangeIndex(toMillis(4), toMillis(9))).isZero();
+    }
+
+    @Test
+    void refusesChunksOffGridInFutureOrBeyondRetention() {
+        var offGrid = new ReadingChunk.Builder(60);
+        offGrid.tryAdd(toMillis(0), 1, 0, 0, 0);
+        ReadingChunk offGridChunk = offGrid.build();
+
+        assertThat(sink.canStore(createChunk(NOW_INTERVAL, 1))).isTrue();
+        assertThat(sink.canStore(createChunk(NOW_INTERVAL + 1, 1))).isFalse();
+        assertThat(sink.canStore(createChunk(NOW_INTERVAL - 45 * 288, 1))).isTrue();
+        assertThat(sink.canStore(createChunk(NOW_INTERVAL - 45 * 288 - 1, 1))).isFalse();
+        assertThat(sink.canStore(offGridChunk)).isFalse();
+        assertThat(sink.submit(createBatch(0, offGridChunk), Priority.CURRENT)).isCompletedExceptionally();
+        assertThat(log.getStatus().appliedIndex()).isZero();
+    }
+
+    @Test
+    void expiresOnlyWholeUnpinnedPartitions() throws IOException {
+        for (int partition = 0; partition < 3; partition++) {
+            upload(0, createChunk(partition * PARTITION, 5));
+        }
+        readings.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("flushed")));
+        pinnedMillis = toMillis(1);
+
+        long cut = append(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(3 * PARTITION - 1)));
+
+        assertThat(readInterval(readings, cut, 0).getEnergyWattHours(0, 0)).isEqualTo(5);
+        assertThat(readInterval(readings, cut, 2 * PARTITION).getEnergyWattHours(0, 0))
+                .isEqualTo(5);
+        assertThatThrownBy(() -> readInterval(readings, cut, PARTITION)).isInstanceOf(ReadingsExpiredException.class);
+        assertThat(readings.getLastChangeIndex(toMillis(PARTITION), toMillis(PARTITION + 1)))
+                .isPositive();
+        await().atMost(Duration.ofSeconds(60)).until(() -> stores.getFirst().getSegmentCount() == 2);
+    }
+
+    @Test
+    void restoresReadingsExpiryCorrectionsAndResultsFromSnapshot() throws IOException {
+        upload(0, createChunk(-1, 1, 2));
+        append(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(0)));
+        long cut = correct("first", createChunk(1, 3));
+        assertThat(new ResultsLog(log).append(new byte[] {42}).join().result()).containsExactly((byte) (cut + 1));
+        var restoredResults = new LastEntryStateMachine();
+        ReadingsStateMachine restored = createStateMachine(GRID, restoredResults);
+        Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
+
+        log.restoreInto(restored, snapshot);
+
+        assertThat(describe(restored, cut, 0)).containsExactly("2", "3 corrected", "missing");
+        assertThatThrownBy(() -> readInterval(restored, cut, -1)).isInstanceOf(ReadingsExpiredException.class);
+        assertThat(restored.getLastChangeIndex(toMillis(0), toMillis(3))).isEqualTo(cut);
+        assertThat(restored.listCorrections()).isEqualTo(readings.listCorrections());
+        assertThat(restoredResults.lastEntry).containsExactly(42);
+        assertThatThrownBy(
+                        () -> createStateMachine(new ReadingGrid(60), results).restoreSnapshot(snapshot))
+                .hasMessageContaining("reading_interval_s=300");
+    }
+
+    private ReadingsStateMachine createStateMachine(ReadingGrid grid, StateMachine resultsStateMachine)
+            throws IOException {
+        stores.add(new SegmentStore(
+                directory.resolve("store" + stores.size()), grid, 1 << 20, Throwable::printStackTrace));
+        return new ReadingsStateMachine(
+                grid,
+                stores.getLast(),
+                resultsStateMachine,
+                (start, end) -> start <= pinnedMillis && pinnedMillis < end);
+    }
+
+    private long upload(int device, ReadingChunk chunk) {
+        sink.submit(createBatch(device, chunk), Priority.CURRENT).join();
+        return log.readBarrier().join();
+    }
+
+    private long correct(String requestId, ReadingChunk chunk) {
+        return append(ReadingsStateMachine.createEntry()
+                .setCorrection(CorrectionEntry.newBuilder()
+                        .setRecord(CorrectionRecord.newBuilder().setRequestId(requestId))
+                        .setPackedChunks(ByteString.copyFrom(pack(createBatch(0, chunk))))));
+    }
+
+    private long append(ReadingsEntry.Builder entry) {
+        return log.append(entry.build().toByteArray()).join().index();
+    }
+
+    private static ReadingBlock readInterval(ReadingsStateMachine source, long cut, int interval) {
+        return source.read(new ReadingQuery(cut, 0, 1, toMillis(interval), toMillis(interval + 1)));
+    }
+
+    /** Describes the first three intervals of {@code device}. */
+    private static List<String> describe(ReadingsStateMachine source, long cut, int device) {
+        ReadingBlock block = source.read(new ReadingQuery(cut, device, device + 1, toMillis(0), toMillis(3)));
+        List<String> descriptions = new ArrayList<>();
+        for (int offset = 0; offset < block.getIntervalCount(); offset++) {
+            int flags = block.getFlags(device, offset);
+            descriptions.add(
+                    flags == 0
+                            ? "missing"
+                            : block.getEnergyWattHours(device, offset)
+                                    + ((flags & ReadingFlags.CONFLICT) != 0 ? " conflict" : "")
+                                    + ((flags & ReadingFlags.IMPOSSIBLE) != 0 ? " impossible" : "")
+                                    + ((flags & ReadingFlags.CORRECTED) != 0 ? " corrected" : ""));
+        }
+        return descriptions;
+    }
+}

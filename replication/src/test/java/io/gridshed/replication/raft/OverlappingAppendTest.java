@@ -1,0 +1,120 @@
+package io.gridshed.replication.raft;
+
+import static io.gridshed.replication.raft.TestGroup.awaitCondition;
+import static io.gridshed.replication.raft.TestGroup.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.replication.LogOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** The test acts as a leader that retransmits an entry whose first transmission is still waiting for the disk. */
+@Isolated("The hook stalls every log that starts in this process")
+class OverlappingAppendTest {
+    private static final long TERM = 100;
+
+    @TempDir
+    Path directory;
+
+    /** Without {@link AppendSerializer}, the follower acknowledges the retransmission at once. */
+    @Test
+    void acknowledgesRetransmissionOnlyAfterItIsDurable() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            RaftLog.createGroup(group.getOptions(0));
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            var diskResumed = new CompletableFuture<Void>();
+            // Ratis runs this hook when a log writer starts. Until it returns, nothing reaches that replica's disk.
+            CodeInjectionForTesting.put("SegmentedRaftLogWorker.runWorker", (_, _, _) -> {
+                diskResumed.join();
+                return true;
+            });
+            group.start(0);
+            ManagedChannel channel = connect(group.getOptions(0));
+            try (var peers = new PeerClient(group.getOptions(0))) {
+                CompletableFuture<AppendEntriesReplyProto> original = sendEntries(channel, 2);
+                awaitCondition()
+                        .until(() -> getResult(peers.getStatus(group.getPeer(0), TestGroup.TIMEOUT))
+                                        .getLastEntryIndex()
+                                == 1);
+
+                CompletableFuture<AppendEntriesReplyProto> retransmission = sendEntries(channel, 1);
+
+                assertThat(retransmission)
+                        .failsWithin(Duration.ofSeconds(1))
+                        .withThrowableOfType(TimeoutException.class);
+                diskResumed.complete(null);
+                assertThat(getResult(original).getMatchIndex()).isEqualTo(1);
+                assertThat(getResult(retransmission).getResult())
+                        .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+            } finally {
+                diskResumed.complete(null);
+                CodeInjectionForTesting.remove("SegmentedRaftLogWorker.runWorker");
+                channel.shutdownNow();
+            }
+        }
+    }
+
+    private static ManagedChannel connect(LogOptions options) {
+        return NettyChannelBuilder.forAddress(
+                        TestGroup.HOST, options.getLocalPeer().port())
+                .proxyDetector(_ -> null)
+                .sslContext(GrpcUtil.buildSslContextForClient(RatisSettings.createTlsConfig(options.tlsFiles())))
+                .build();
+    }
+
+    /** Sends the first {@code entryCount} entries of the log on a new stream, as node 1. */
+    private static CompletableFuture<AppendEntriesReplyProto> sendEntries(ManagedChannel channel, int entryCount) {
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(ByteString.copyFromUtf8("n1"))
+                        .setReplyId(ByteString.copyFromUtf8("n0"))
+                        .setRaftGroupId(
+                                ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME))))
+                .setLeaderTerm(TERM)
+                .setLeaderCommit(-1);
+        for (int index = 0; index < entryCount; index++) {
+            request.addEntries(LogEntryProto.newBuilder()
+                    .setTerm(TERM)
+                    .setIndex(index)
+                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                            .setLogData(ByteString.copyFrom(Envelope.encode(0, index, TERM, null)))));
+        }
+        var reply = new CompletableFuture<AppendEntriesReplyProto>();
+        RaftServerProtocolServiceGrpc.newStub(channel)
+                .appendEntries(new StreamObserver<>() {
+                    @Override
+                    public void onNext(AppendEntriesReplyProto value) {
+                        reply.complete(value);
+                    }
+
+                    @Override
+                    public void onError(Throwable error) {
+                        reply.completeExceptionally(error);
+                    }
+
+                    @Override
+                    public void onCompleted() {}
+                })
+                .onNext(request.build());
+        return reply;
+    }
+}

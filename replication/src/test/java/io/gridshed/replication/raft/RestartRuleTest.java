@@ -1,0 +1,109 @@
+package io.gridshed.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.proto.ReplicaStatus;
+import io.gridshed.replication.raft.RestartRule.Bounds;
+import io.gridshed.replication.raft.RestartRule.Decision;
+import io.gridshed.replication.raft.RestartRule.Wait;
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+/** Node identifiers are letters, and the starting node is {@code a}. */
+class RestartRuleTest {
+    @Test
+    void needsBothPeersOfThree() {
+        assertThat(evaluate(createStatus("a", "abc", 5), createStatus("b", "abc", 5)))
+                .isInstanceOf(Wait.class);
+        assertThat(evaluate(
+                        createStatus("a", "abc", 5),
+                        createStatus("b", "abc", 9),
+                        createStatus("c", "abc", 7).setTerm(4)))
+                .isEqualTo(new Bounds(4, TermIndex.valueOf(2, 9)));
+    }
+
+    @Test
+    void needsThreeInitializedPeersOfFiveAndTheirLeader() {
+        var self = createStatus("a", "abcde", 5);
+        var second = createStatus("b", "abcde", 5);
+        var third = createStatus("c", "abcde", 5);
+
+        assertThat(evaluate(self, second, third)).isInstanceOf(Wait.class);
+        assertThat(evaluate(self, second, third, createEmptyStatus("d"))).isInstanceOf(Wait.class);
+        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5).setLeaderId("e")))
+                .isInstanceOf(Wait.class);
+        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5))).isInstanceOf(Bounds.class);
+        assertThat(RestartRule.evaluate("a", indexById(self, second, third, createStatus("d", "abcde", 5)), false))
+                .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void waitsWhenMajorityOfDisksIsEmpty() {
+        assertThat(evaluate(createStatus("a", "abc", 5), createEmptyStatus("b"), createEmptyStatus("c")))
+                .isInstanceOf(Wait.class);
+        assertThat(evaluate(createEmptyStatus("a"), createStatus("b", "abc", 5), createStatus("c", "abc", 5)))
+                .isInstanceOf(Bounds.class);
+    }
+
+    @Test
+    void usesMembershipOfNewestLog() {
+        assertThat(evaluate(createStatus("a", "abc", 5), createStatus("b", "abd", 9), createStatus("c", "abc", 5)))
+                .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void filterRefusesShortLogsOldTermsAndEverythingBeforeBounds() throws IOException {
+        var filter = new VoteFilter();
+        assertThatThrownBy(() -> filter.checkVote(createVote(9, 9, false))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> filter.checkLeaderTerm(9)).isInstanceOf(IOException.class);
+
+        filter.updateBounds(new Bounds(4, TermIndex.valueOf(2, 9)));
+
+        filter.checkVote(createVote(5, 9, false));
+        filter.checkVote(createVote(4, 9, true));
+        filter.checkLeaderTerm(4);
+        assertThatThrownBy(() -> filter.checkVote(createVote(4, 9, false))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> filter.checkVote(createVote(5, 8, false))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> filter.checkLeaderTerm(3)).isInstanceOf(IOException.class);
+    }
+
+    private static RequestVoteRequestProto createVote(long term, long lastIndex, boolean isPreVote) {
+        return RequestVoteRequestProto.newBuilder()
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.valueOf(2, lastIndex).toProto())
+                .setPreVote(isPreVote)
+                .build();
+    }
+
+    private static ReplicaStatus.Builder createStatus(String nodeId, String voterIds, long lastIndex) {
+        return ReplicaStatus.newBuilder()
+                .setNodeId(nodeId)
+                .setTerm(2)
+                .setLastEntryTerm(2)
+                .setLastEntryIndex(lastIndex)
+                .setIsInitialized(true)
+                .addVoterSets(RatisTypes.toMemberList(voterIds.chars()
+                        .mapToObj(id -> new LogPeer(Character.toString(id), TestGroup.HOST, id, true))
+                        .toList()));
+    }
+
+    private static ReplicaStatus.Builder createEmptyStatus(String nodeId) {
+        return ReplicaStatus.newBuilder().setNodeId(nodeId).setLastEntryIndex(-1);
+    }
+
+    private static Decision evaluate(ReplicaStatus.Builder... statuses) {
+        return RestartRule.evaluate("a", indexById(statuses), true);
+    }
+
+    private static Map<String, ReplicaStatus> indexById(ReplicaStatus.Builder... statuses) {
+        return Stream.of(statuses)
+                .collect(Collectors.toMap(ReplicaStatus.Builder::getNodeId, ReplicaStatus.Builder::build));
+    }
+}
