@@ -24,7 +24,6 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GatewayCore {
     private static final long DELIVERY_TIMEOUT_MILLIS = ControlTiming.DELIVERY_TIMEOUT.toMillis();
     private static final long DELIVERY_TIMEOUT_NANOS = ControlTiming.DELIVERY_TIMEOUT.toNanos();
-    private static final int CORES_PER_SHARD = 8;
     private static final int MAX_AUTOMATIC_SHARD_COUNT = 8;
 
     private final GatewaySettings settings;
@@ -46,7 +45,7 @@ public final class GatewayCore {
         layout = new ShardLayout(
                 settings.shardCount() > 0
                         ? settings.shardCount()
-                        : Math.clamp(processorCount / CORES_PER_SHARD, 1, MAX_AUTOMATIC_SHARD_COUNT));
+                        : Math.clamp(processorCount * 2 / 3, 1, MAX_AUTOMATIC_SHARD_COUNT));
         backlogLayout = new ShardLayout(settings.backlogThreadCount());
         barriers = new BarrierScheduler(
                 dependencies.control(), dependencies.timeSource(), settings.barrierIntervalMs(), counters);

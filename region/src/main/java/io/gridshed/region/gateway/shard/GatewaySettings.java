@@ -5,7 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * The keys under {@code settings.gateway} in cluster.yaml.
  *
- * @param shardCount the number of shards, each with a thread and a UDP socket; 0 selects one per 8 cores, from 1 to 8
+ * @param shardCount the number of shards, each with a thread and a UDP socket; 0 selects two thirds of the
+ *     processors, from 1 to 8
  * @param backlogThreadCount the number of threads on the backlog port
  * @param pollIntervalMs how long an idle thread sleeps between polls of its socket; 0 wakes it for every datagram,
  *     which saves half an interval of latency and costs CPU (journal/gateway-profiling.md)
