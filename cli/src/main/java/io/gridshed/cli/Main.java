@@ -14,6 +14,8 @@ import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.results.ResultsCommand;
+import io.gridshed.cli.scenario.DemoCommand;
+import io.gridshed.cli.scenario.ScenarioCommand;
 import io.gridshed.cli.token.TokenCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +34,8 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
+            ScenarioCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             EventCommand.class,

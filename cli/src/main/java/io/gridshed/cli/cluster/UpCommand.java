@@ -5,6 +5,7 @@ import io.gridshed.api.cluster.ClusterMonitor;
 import io.gridshed.api.cluster.NodeProcesses;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.cli.common.ClusterAccess;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import java.io.IOException;
@@ -56,14 +57,7 @@ final class UpCommand implements Callable<Integer> {
             processes.killNodes(stoppedNodeIds);
             throw e;
         }
-        printAccess(command.commandLine().getOut(), directory, config);
+        ClusterAccess.printAccess(command.commandLine().getOut(), directory);
         return ExitStatus.SUCCESS;
-    }
-
-    private static void printAccess(PrintWriter output, ClusterDirectory directory, ClusterConfig config) {
-        output.println("Operator API:   "
-                + config.getSiteNodes(ClusterConfig.CENTER).getFirst().getOperatorUri());
-        output.println("CA certificate: " + directory.getSecrets().getAuthorityCertificateFile());
-        output.println("Token:          " + directory.getSecrets().getAdministratorTokenFile());
     }
 }

@@ -63,6 +63,7 @@ public sealed interface OperatorStep {
             @JsonProperty("start_at_s") @Nullable Double startAtSeconds,
             @JsonProperty("end_at_s") Double endAtSeconds,
             @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
+            @JsonProperty("ramp_in_s") @Nullable Long rampInSeconds,
             @Nullable Integer priority)
             implements OperatorStep {
         public SubmitEvent {

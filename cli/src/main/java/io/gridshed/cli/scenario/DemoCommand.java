@@ -1,0 +1,92 @@
+package io.gridshed.cli.scenario;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.cli.common.ClusterAccess;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.runner.LocalDeployment;
+import io.gridshed.simulator.runner.ScenarioRunner;
+import io.gridshed.simulator.scenario.ScenarioFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code demo} command. */
+@Command(name = "demo", description = "Start a local cluster and a fleet, run one event, verify it, and stop.")
+public final class DemoCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Option(names = "--device-count", paramLabel = "N", description = "The size of the fleet (default: 40000).")
+    private @Nullable Integer deviceCount;
+
+    @Option(names = "--keep", description = "Leave the cluster and the fleet running afterwards, until Ctrl-C.")
+    private boolean isKept;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter output = command.commandLine().getOut();
+        ObjectNode document = Mappers.YAML.readValue(
+                Resources.toByteArray(Resources.getResource(DemoCommand.class, "demo.yaml")), ObjectNode.class);
+        ScenarioFiles.Resolved resolved =
+                ScenarioFiles.resolveScenario(document, new ScenarioFiles.Overrides(null, deviceCount, Map.of()));
+        Path outputDirectory = Files.createTempDirectory("gridshed-demo-");
+        Thread cleanupHook = new Thread(() -> deleteOutput(outputDirectory), "demo-cleanup");
+        Runtime.getRuntime().addShutdownHook(cleanupHook);
+        int exitStatus = ExitStatus.FAILURE;
+        try {
+            exitStatus = runDemo(resolved, outputDirectory, output);
+            return exitStatus;
+        } finally {
+            if (exitStatus != ExitStatus.SUCCESS && Runtime.getRuntime().removeShutdownHook(cleanupHook)) {
+                output.println("The history and the servers' logs are in " + outputDirectory);
+            }
+        }
+    }
+
+    private int runDemo(ScenarioFiles.Resolved resolved, Path outputDirectory, PrintWriter output)
+            throws IOException, InterruptedException {
+        ClusterDirectory directory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
+        try (var deployment = LocalDeployment.start(resolved.scenario(), directory, output::println)) {
+            var runner = new ScenarioRunner(resolved.scenario(), deployment, outputDirectory, output::println);
+            int exitStatus = RunSummary.printSummary(runner.runScenario(), output);
+            if (isKept) {
+                try (var history = HistoryWriter.create(outputDirectory.resolve("kept-fleet"));
+                        var _ = runner.restartFleet(history)) {
+                    output.println();
+                    ClusterAccess.printAccess(output, directory);
+                    output.println("The cluster and the fleet keep running. Press Ctrl-C to stop them.");
+                    Thread.currentThread().join();
+                }
+            }
+            return exitStatus;
+        }
+    }
+
+    /** Kills the servers first, because after Ctrl-C they may still be writing. */
+    private static void deleteOutput(Path outputDirectory) {
+        List<ProcessHandle> servers = ProcessHandle.current().children().toList();
+        servers.forEach(ProcessHandle::destroyForcibly);
+        servers.forEach(server -> server.onExit().join());
+        try {
+            MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

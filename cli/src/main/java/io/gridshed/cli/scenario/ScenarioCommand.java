@@ -1,0 +1,7 @@
+package io.gridshed.cli.scenario;
+
+import picocli.CommandLine.Command;
+
+/** The {@code scenario} command group. */
+@Command(name = "scenario", description = "Run scenario files.", subcommands = RunCommand.class)
+public final class ScenarioCommand {}

@@ -1,0 +1,35 @@
+# The scenario of `gridshed demo`: a small fleet, with short reading intervals and rounds so that it ends quickly.
+name: demo
+duration_s: 95
+seed: 1
+device_count: 40000
+feeder_count: 60
+cluster:
+  nodes_per_region: 3
+  center_nodes: 3
+  settings:
+    dispatch: {round_interval: PT5S}
+fleet:
+  region_fractions: {north: 0.36, south: 0.30, east: 0.21, west: 0.13}
+  feeder_size_sigma: 0.7
+  exempt_fraction: 0.015
+  opted_out_fraction: 0.015
+  permanently_offline_fraction: 0.05
+  load_model: statistical
+  device_types:
+    thermostat:   {fraction: 0.55, load_kw_mean: 1.6, shed_kw_mean: 0.8, shed_kw_sigma: 0.1, active_fraction: 1.0}
+    water_heater: {fraction: 0.30, load_kw_mean: 4.0, shed_kw_mean: 4.0, shed_kw_sigma: 0.1, active_fraction: 0.08}
+    battery:      {fraction: 0.05, load_kw_mean: 0.0, shed_kw_mean: 2.5, shed_kw_sigma: 0.1, active_fraction: 1.0}
+    ev_charger:   {fraction: 0.10, load_kw_mean: 6.4, shed_kw_mean: 6.4, shed_kw_sigma: 0.1, active_fraction: 0.05}
+telemetry: {interval_s: 15, history_h: 0}
+network:
+  device_links:
+    - {class: home, fraction: 1.0, loss: 0.05, duplication: 0.02, delay_ms: {median: 40, p99: 400}, uplink_kbit_s: 1000}
+  idle_mapping_timeout_s: [30, 180]
+clocks:
+  device_drift_ppm_max: 200
+timeline:
+  - {at_s: 2, action: submit_event, event_id: E1, scope: all, target_mw: 6, end_at_s: 3600, retry_until_s: 30}
+  - {at_s: 25, action: amend_event, event_id: E1, target_mw: 10, retry_until_s: 50}
+  - {at_s: 55, action: cancel_event, event_id: E1, retry_until_s: 85}
+  - {at_s: 93, action: request_results, event_id: E1}

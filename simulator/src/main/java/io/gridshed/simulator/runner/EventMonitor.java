@@ -1,0 +1,163 @@
+package io.gridshed.simulator.runner;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.EventState;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.history.EventStatusRecord;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.scenario.Step;
+import io.gridshed.simulator.scenario.Timeline;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Watches running events through the operator API: it records the reported shed, prints rounds and fires triggers. */
+final class EventMonitor implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration TRIGGER_POLL_INTERVAL = Duration.ofMillis(5);
+
+    private final OperatorClient center;
+    private final Supplier<List<String>> eventIdSource;
+    private final Fleet fleet;
+    private final HistoryWriter history;
+    private final RunLog log;
+    private final Map<String, Integer> printedRoundByEventId = new HashMap<>();
+    private final Set<String> endedEventIds = new HashSet<>();
+    private final Thread thread =
+            Thread.ofPlatform().name("event-monitor").daemon().unstarted(this::pollEvents);
+
+    EventMonitor(
+            OperatorClient center,
+            Supplier<List<String>> eventIdSource,
+            Fleet fleet,
+            HistoryWriter history,
+            RunLog log) {
+        this.center = center;
+        this.eventIdSource = eventIdSource;
+        this.fleet = fleet;
+        this.history = history;
+        this.log = log;
+    }
+
+    void startPolling() {
+        thread.start();
+    }
+
+    /** Compares the devices that rounds have added since this call with those that have received their command. */
+    void waitForTrigger(Step.Trigger trigger, long dueMicros) throws InterruptedException {
+        long deadlineMicros = dueMicros + Timeline.toMicros(trigger.timeoutSeconds());
+        long initialAddedCount = countAddedDevices();
+        long initialReceivedCount = countReceivedCommands();
+        Timeline.sleepUntil(dueMicros);
+        long addedCount = 0;
+        // A status request takes about as long as the commands do, so it must not delay the comparison.
+        CompletableFuture<Long> statusRequest = CompletableFuture.completedFuture(initialAddedCount);
+        while (ReferenceClock.getMicros() < deadlineMicros) {
+            if (statusRequest.isDone()) {
+                addedCount = statusRequest.join() - initialAddedCount;
+                statusRequest = CompletableFuture.supplyAsync(this::countAddedDevices, Thread::startVirtualThread);
+            }
+            long receivedCount = countReceivedCommands() - initialReceivedCount;
+            // A routine round of a few devices is not the addition that the step is meant to race.
+            if (addedCount > initialAddedCount / 20 && receivedCount >= trigger.addedDeviceFraction() * addedCount) {
+                log.printProgress(
+                        "trigger: %d of %d added devices have their command".formatted(receivedCount, addedCount));
+                return;
+            }
+            Thread.sleep(TRIGGER_POLL_INTERVAL);
+        }
+        log.printProgress("trigger: timeout_s=" + trigger.timeoutSeconds() + " has passed");
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private long countAddedDevices() {
+        return eventIdSource.get().stream()
+                .flatMap(eventId -> findStatus(eventId).stream())
+                .flatMap(status -> status.regions().stream())
+                .flatMap(region -> region.rounds().stream())
+                .mapToLong(RoundStatus::addedCount)
+                .sum();
+    }
+
+    private long countReceivedCommands() {
+        return eventIdSource.get().stream()
+                .mapToLong(eventId -> fleet.getEventTruth(eventId).addedCount())
+                .sum();
+    }
+
+    private void pollEvents() {
+        try {
+            while (true) {
+                Thread.sleep(POLL_INTERVAL);
+                for (String eventId : eventIdSource.get()) {
+                    if (!endedEventIds.contains(eventId)) {
+                        findStatus(eventId).ifPresent(this::recordStatus);
+                    }
+                }
+            }
+        } catch (InterruptedException _) {
+            // The run has ended.
+        }
+    }
+
+    private void recordStatus(EventStatus status) {
+        String eventId = status.event().eventId();
+        EventState state = status.event().state();
+        if (state == EventState.ENDED || state == EventState.CANCELLED) {
+            endedEventIds.add(eventId);
+            return;
+        }
+        Double measuredMw = status.measuredMw();
+        if (measuredMw != null && status.unreachableRegions().isEmpty()) {
+            history.appendRecord(
+                    HistoryFile.EVENT_STATUS, new EventStatusRecord(ReferenceClock.getMicros(), eventId, measuredMw));
+        }
+        int roundCount = status.regions().stream()
+                .map(RegionEventStatus::rounds)
+                .mapToInt(rounds -> rounds.isEmpty() ? 0 : rounds.getLast().round())
+                .max()
+                .orElse(0);
+        if (roundCount > printedRoundByEventId.getOrDefault(eventId, 0)) {
+            printedRoundByEventId.put(eventId, roundCount);
+            log.printProgress(String.format(
+                    Locale.ROOT,
+                    "%s round %2d: target %.2f MW, measured %s, true %.2f MW, %,d of %,d devices confirmed%s",
+                    eventId,
+                    roundCount,
+                    status.event().targetMw(),
+                    measuredMw == null ? "not yet" : String.format(Locale.ROOT, "%.2f MW", measuredMw),
+                    fleet.getEventTruth(eventId).shedWatts() / 1e6,
+                    status.confirmedCount(),
+                    status.assignedCount(),
+                    status.unreachableRegions().isEmpty() ? "" : ", without " + status.unreachableRegions()));
+        }
+    }
+
+    private Optional<EventStatus> findStatus(String eventId) {
+        try {
+            return Optional.of(center.getEventStatus(eventId));
+        } catch (ProblemException _) {
+            // Faults make the center unavailable at times; the next poll tries again.
+            return Optional.empty();
+        }
+    }
+}

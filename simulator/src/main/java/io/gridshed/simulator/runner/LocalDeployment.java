@@ -1,0 +1,135 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.simulator.fault.FaultyCluster;
+import io.gridshed.simulator.fault.ServerNetwork;
+import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.Step;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A scenario's cluster on this machine, with its delays and clock offsets. No node outlives this process. */
+public final class LocalDeployment implements AutoCloseable {
+    private final ClusterDirectory directory;
+    private final FaultyCluster cluster;
+    private final ClusterMonitor monitor;
+
+    private LocalDeployment(ClusterDirectory directory, FaultyCluster cluster) {
+        this.directory = directory;
+        this.cluster = cluster;
+        monitor = new ClusterMonitor(directory, cluster.getConfig());
+        // A supervised node exits by itself when this process ends, but a paused one cannot.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopCluster, "cluster-shutdown"));
+    }
+
+    /** Creates the cluster in {@code directory} on free ports, and returns when every node is ready. */
+    public static LocalDeployment start(
+            Scenario scenario, ClusterDirectory directory, Consumer<String> progressListener) throws IOException {
+        var layout = new ClusterLayout(
+                scenario.getRegions(),
+                ZoneOffset.UTC,
+                scenario.cluster().centerNodes(),
+                scenario.cluster().nodesPerRegion(),
+                scenario.cluster().nonVotersPerRegion(),
+                scenario.telemetry().intervalSeconds());
+        ClusterConfig config = ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts());
+        boolean isProxied = needsProxies(scenario);
+        if (isProxied) {
+            config = ServerNetwork.assignHostNames(config);
+        }
+        ClusterInitializer.initializeCluster(directory, config);
+        ServerNetwork network = isProxied
+                ? ServerNetwork.start(
+                        config, directory.resolve("hosts"), (from, to) -> getRoundTrip(scenario.network(), from, to))
+                : null;
+        var deployment = new LocalDeployment(directory, new FaultyCluster(directory, config, network));
+        try {
+            deployment.startNodes(scenario, progressListener);
+            return deployment;
+        } catch (IOException | RuntimeException e) {
+            deployment.close();
+            throw e;
+        }
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    FaultyCluster getCluster() {
+        return cluster;
+    }
+
+    ClusterMonitor getMonitor() {
+        return monitor;
+    }
+
+    /** Saves the disks that the timeline's restarts will need. */
+    void prepareTimeline(Scenario scenario) throws IOException, InterruptedException {
+        if (scenario.timeline().stream()
+                .anyMatch(step -> step.action() instanceof Step.OnServers(ServerStep.Restart restart)
+                        && restart.disk() == ServerStep.Disk.OLD)) {
+            cluster.saveDisks();
+            monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
+        }
+    }
+
+    /** Ends all faults, and returns when every node is ready again. */
+    void recoverCluster() throws IOException, InterruptedException {
+        cluster.endFaults();
+        monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
+    }
+
+    @Override
+    public void close() {
+        monitor.close();
+        stopCluster();
+    }
+
+    private void stopCluster() {
+        try {
+            cluster.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void startNodes(Scenario scenario, Consumer<String> progressListener) throws IOException {
+        List<String> nodeIds = cluster.getConfig().getNodeIds();
+        progressListener.accept("Starting %d server processes in %s"
+                .formatted(nodeIds.size(), directory.configFile().getParent()));
+        for (int index = 0; index < nodeIds.size(); index++) {
+            double offsetFraction = 2 * RandomStream.drawUniform(scenario.seed(), index, "server-clock") - 1;
+            long offsetMillis = Math.round(offsetFraction * scenario.clocks().serverOffsetMillisMax());
+            cluster.getClocks().stepClock(nodeIds.get(index), offsetMillis);
+            cluster.startNode(nodeIds.get(index));
+        }
+        monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
+    }
+
+    private static boolean needsProxies(Scenario scenario) {
+        return scenario.network().intraSiteRoundTripMillis() > 0
+                || !scenario.network().centerRegionRoundTripMillis().isEmpty()
+                || scenario.timeline().stream().anyMatch(step -> step.action() instanceof Step.OnServers);
+    }
+
+    private static Duration getRoundTrip(NetworkSettings network, String fromSite, String toSite) {
+        // The center has no entry of its own, so a path between two regions counts as passing through it.
+        double millis = fromSite.equals(toSite)
+                ? network.intraSiteRoundTripMillis()
+                : network.centerRegionRoundTripMillis().getOrDefault(fromSite, 0.0)
+                        + network.centerRegionRoundTripMillis().getOrDefault(toSite, 0.0);
+        return Duration.ofNanos(Math.round(millis * 1e6));
+    }
+}

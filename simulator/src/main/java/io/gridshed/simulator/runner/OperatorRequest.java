@@ -1,0 +1,64 @@
+package io.gridshed.simulator.runner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.scenario.OperatorStep;
+import io.gridshed.simulator.scenario.Step;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change that can be sent any number of times under one idempotency key.
+ *
+ * @param step the step that first sent it
+ */
+record OperatorRequest(
+        String requestId, Step step, List<String> deviceIds, Function<OperatorClient, OperationResponse> call) {
+
+    String getAction() {
+        return step.source().path("action").asText();
+    }
+
+    @Nullable
+    String getEventId() {
+        return step.source().path("event_id").textValue();
+    }
+
+    @Nullable
+    String getDestinationRegion() {
+        return step.source().path("destination_region").textValue();
+    }
+
+    OperatorRecord describeAttempt(double atSeconds, long sentMicros, long receivedMicros, OperationResponse response) {
+        EventSummary event = response.event();
+        JsonNode target = step.source().path("target_mw");
+        JsonNode scope = step.source().get("scope");
+        if (scope == null && getAction().equals(OperatorRecord.SUBMIT_EVENT)) {
+            scope = TextNode.valueOf(OperatorStep.ALL);
+        }
+        return new OperatorRecord(
+                requestId,
+                getAction(),
+                atSeconds,
+                getEventId(),
+                sentMicros,
+                receivedMicros,
+                OperatorRecord.Outcome.valueOf(response.outcome().name()),
+                response.effectiveRegions(),
+                response.refusedRegions(),
+                deviceIds,
+                scope,
+                event == null ? null : ReferenceClock.toMicros(event.hardEnd()),
+                event == null ? null : event.revision(),
+                target.isNumber() ? target.doubleValue() : null,
+                event == null ? null : ReferenceClock.toMicros(event.start()),
+                event == null ? null : ReferenceClock.toMicros(event.end()),
+                getDestinationRegion());
+    }
+}

@@ -1,0 +1,163 @@
+package io.gridshed.simulator.runner;
+
+import com.google.common.collect.Lists;
+import io.gridshed.api.operator.AmendRequest;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.scenario.OperatorStep;
+import io.gridshed.simulator.scenario.Step;
+import io.gridshed.simulator.scenario.Timeline;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the operator steps of a timeline into requests. Thread-safe. */
+final class OperatorStepRunner {
+    private final RequestSender sender;
+    private final ResultRecorder results;
+    private final Fleet fleet;
+    private final long startMicros;
+    /** The first request of each step, by step index. */
+    private final ConcurrentNavigableMap<Integer, OperatorRequest> requests = new ConcurrentSkipListMap<>();
+
+    OperatorStepRunner(RequestSender sender, ResultRecorder results, Fleet fleet, long startMicros) {
+        this.sender = sender;
+        this.results = results;
+        this.fleet = fleet;
+        this.startMicros = startMicros;
+    }
+
+    void runStep(Step step, Step.ByOperator action, int stepIndex, Runnable startedCallback)
+            throws IOException, InterruptedException {
+        List<OperatorRequest> batches = createRequests(step, action.step(), stepIndex);
+        if (!batches.isEmpty()) {
+            requests.put(stepIndex, batches.getFirst());
+        }
+        startedCallback.run();
+        long firstSendMicros = ReferenceClock.getMicros();
+        for (int index = 0; index < batches.size(); index++) {
+            double offsetSeconds = step.source().path("spread_s").asDouble() * index / batches.size();
+            Timeline.sleepUntil(firstSendMicros + Timeline.toMicros(offsetSeconds));
+            sender.sendRequest(batches.get(index), step.atSeconds(), action.delivery());
+        }
+        switch (action.step()) {
+            case OperatorStep.RequestResults(String eventId) -> {
+                fleet.logAcknowledgedReadings();
+                results.requestResults(getEventIds(eventId));
+            }
+            case OperatorStep.ReadResultVersions(String eventId) -> results.readVersions(getEventIds(eventId));
+            default -> {}
+        }
+    }
+
+    private List<String> getEventIds(String eventId) {
+        return eventId.equals(OperatorStep.ALL) ? sender.getAcceptedEventIds() : List.of(eventId);
+    }
+
+    private List<OperatorRequest> createRequests(Step step, OperatorStep action, int stepIndex) {
+        String requestId = "run-" + startMicros + "-step-" + stepIndex;
+        return switch (action) {
+            case OperatorStep.SubmitEvent submit -> {
+                var request = new EventRequest(
+                        submit.eventId(),
+                        null,
+                        toScope(submit.scope()),
+                        submit.targetMw(),
+                        toInstant(submit.startAtSeconds()),
+                        toInstant(submit.endAtSeconds()),
+                        null,
+                        submit.restoreWindowSeconds(),
+                        submit.rampInSeconds(),
+                        submit.priority(),
+                        /* confirm= */ true);
+                yield List.of(new OperatorRequest(
+                        requestId, step, List.of(), client -> client.createEvent(requestId, request)));
+            }
+            case OperatorStep.AmendEvent amend -> {
+                var request = new AmendRequest(
+                        amend.targetMw(),
+                        toInstant(amend.endAtSeconds()),
+                        amend.restoreWindowSeconds(),
+                        /* confirm= */ true);
+                yield List.of(new OperatorRequest(
+                        requestId, step, List.of(), client -> client.amendEvent(requestId, amend.eventId(), request)));
+            }
+            case OperatorStep.CancelEvent cancel -> {
+                var request = new CancelRequest(cancel.restoreWindowSeconds(), null);
+                yield List.of(new OperatorRequest(
+                        requestId,
+                        step,
+                        List.of(),
+                        client -> client.cancelEvent(requestId, cancel.eventId(), request)));
+            }
+            case OperatorStep.SetExemption exemption ->
+                splitRequest(
+                        requestId,
+                        fleet.selectDeviceIds(exemption.devices(), stepIndex, step.saveAs()),
+                        exemption.spreadSeconds(),
+                        (batchId, deviceIds) -> new OperatorRequest(
+                                batchId,
+                                step,
+                                deviceIds,
+                                client -> client.addExemption(
+                                        batchId,
+                                        ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, deviceIds, "scenario"))));
+            case OperatorStep.MoveDevices move ->
+                splitRequest(
+                        requestId,
+                        fleet.selectDeviceIds(move.devices(), stepIndex, step.saveAs()),
+                        move.spreadSeconds(),
+                        (batchId, deviceIds) -> new OperatorRequest(
+                                batchId,
+                                step,
+                                deviceIds,
+                                client -> client.moveDevices(
+                                        batchId, new MoveRequest(deviceIds, move.destinationRegion()))));
+            case OperatorStep.ReplayRequest replay ->
+                requests.values().stream()
+                        .filter(request -> request.step().atSeconds() == replay.originalAtSeconds())
+                        .limit(1)
+                        .flatMap(request -> Collections.nCopies(replay.repeatCount(), request).stream())
+                        .toList();
+            case OperatorStep.RequestResults _, OperatorStep.ReadResultVersions _ -> List.of();
+        };
+    }
+
+    /** Makes one request per second of {@code spreadSeconds}, or more if the API's size limit requires it. */
+    private static List<OperatorRequest> splitRequest(
+            String requestId,
+            List<String> deviceIds,
+            double spreadSeconds,
+            BiFunction<String, List<String>, OperatorRequest> requestFactory) {
+        long batchSize = (long) Math.ceil(deviceIds.size() / Math.max(1, spreadSeconds));
+        List<List<String>> batches = Lists.partition(deviceIds, Math.clamp(batchSize, 1, Checks.MAX_ID_COUNT));
+        return IntStream.range(0, batches.size())
+                .mapToObj(index -> requestFactory.apply(requestId + "-" + index, batches.get(index)))
+                .toList();
+    }
+
+    private @Nullable Instant toInstant(@Nullable Double atSeconds) {
+        return atSeconds == null ? null : Instant.ofEpochMilli((startMicros + Timeline.toMicros(atSeconds)) / 1000);
+    }
+
+    private static Scope toScope(OperatorStep.EventScope scope) {
+        return new Scope(toList(scope.region()), toList(scope.substation()), toList(scope.feeder()), null);
+    }
+
+    private static @Nullable List<String> toList(@Nullable String value) {
+        return value == null ? null : List.of(value);
+    }
+}

@@ -1,0 +1,127 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.scenario.OperatorStep;
+import io.gridshed.simulator.scenario.Timeline;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+
+/** Sends operator requests, retries them, and records every attempt in the history. Thread-safe. */
+final class RequestSender {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Map<String, OperatorClient> clientsBySite;
+    private final HistoryWriter history;
+    private final Fleet fleet;
+    private final RunLog log;
+    private final Set<String> submittedEventIds = new CopyOnWriteArraySet<>();
+    private final Set<String> acceptedEventIds = new CopyOnWriteArraySet<>();
+
+    RequestSender(Map<String, OperatorClient> clientsBySite, HistoryWriter history, Fleet fleet, RunLog log) {
+        this.clientsBySite = clientsBySite;
+        this.history = history;
+        this.fleet = fleet;
+        this.log = log;
+    }
+
+    /** Returns the events that any response so far has shown to exist. */
+    List<String> getAcceptedEventIds() {
+        return List.copyOf(acceptedEventIds);
+    }
+
+    /** Returns the submitted events that the center has, which includes those whose outcome stayed unknown. */
+    List<String> findExistingEventIds(OperatorClient center) {
+        return submittedEventIds.stream()
+                .filter(eventId -> {
+                    try {
+                        center.getEventStatus(eventId);
+                        return true;
+                    } catch (ProblemException e) {
+                        if (e.getProblem().status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                            throw e;
+                        }
+                        return false;
+                    }
+                })
+                .toList();
+    }
+
+    void sendRequest(OperatorRequest request, double atSeconds, OperatorStep.Delivery delivery)
+            throws InterruptedException {
+        OperatorClient client = Objects.requireNonNull(
+                clientsBySite.get(Objects.requireNonNullElse(delivery.viaRegion(), ClusterConfig.CENTER)));
+        long retryUntilMicros = log.getStartMicros() + Timeline.toMicros(delivery.retryUntilSeconds());
+        Outcome outcome = sendAttempt(client, request, atSeconds, delivery.dropResponse());
+        while ((outcome == Outcome.UNKNOWN || outcome == Outcome.PENDING)
+                && ReferenceClock.getMicros() < retryUntilMicros) {
+            Thread.sleep(RETRY_DELAY);
+            outcome = sendAttempt(client, request, atSeconds, false);
+        }
+        OperatorRecord.Outcome expected = delivery.expectedResponse();
+        if (expected != null && !expected.name().equals(outcome.name())) {
+            log.addViolation("%s at_s=%s: the outcome is %s, but expected_response=%s"
+                    .formatted(request.getAction(), atSeconds, getKey(outcome), getKey(expected)));
+        }
+        String destinationRegion = request.getDestinationRegion();
+        if (destinationRegion != null && outcome != Outcome.REFUSED) {
+            fleet.recordMove(request.deviceIds(), destinationRegion);
+        }
+    }
+
+    private Outcome sendAttempt(
+            OperatorClient client, OperatorRequest request, double atSeconds, boolean isResponseDropped) {
+        if (request.getAction().equals(OperatorRecord.SUBMIT_EVENT)) {
+            submittedEventIds.add(Objects.requireNonNull(request.getEventId()));
+        } else {
+            fleet.recordOperatorChange(ReferenceClock.getMicros());
+        }
+        long sentMicros = ReferenceClock.getMicros();
+        OperationResponse response;
+        try {
+            response = request.call().apply(client);
+        } catch (ProblemException e) {
+            // An invalid request, such as an amendment of an event that was refused, changes nothing.
+            response = OperationResponse.createFailure(
+                    Outcome.REFUSED, request.requestId(), e.getProblem().detail(), List.of());
+        }
+        long receivedMicros = ReferenceClock.getMicros();
+        if (response.event() != null) {
+            acceptedEventIds.add(response.event().eventId());
+        }
+        if (isResponseDropped) {
+            response = OperationResponse.createFailure(
+                    Outcome.UNKNOWN, request.requestId(), "the response was dropped", List.of());
+        }
+        history.appendRecord(
+                HistoryFile.OPERATOR, request.describeAttempt(atSeconds, sentMicros, receivedMicros, response));
+        log.printProgress("%s %s: %s after %d ms%s%s"
+                .formatted(
+                        request.getAction(),
+                        Objects.requireNonNullElse(
+                                request.getEventId(), request.deviceIds().size() + " devices"),
+                        getKey(response.outcome()),
+                        (receivedMicros - sentMicros) / 1000,
+                        response.pendingRegions().isEmpty() ? "" : ", pending in " + response.pendingRegions(),
+                        response.detail() == null ? "" : " (" + response.detail() + ")"));
+        return response.outcome();
+    }
+
+    private static String getKey(Enum<?> outcome) {
+        return outcome.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,130 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.core.results.Manifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.ResultRowRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Requests and reads result versions, and records every manifest in the history. Thread-safe. */
+final class ResultRecorder {
+    private final ResultsClient client;
+    private final HistoryWriter history;
+    private final RunLog log;
+    private final Map<String, ResultVersion> lastRequestedByEventId = new ConcurrentHashMap<>();
+
+    ResultRecorder(OperatorClient center, HistoryWriter history, RunLog log) {
+        client = new ResultsClient(center);
+        this.history = history;
+        this.log = log;
+    }
+
+    void requestResults(List<String> eventIds) {
+        for (String eventId : eventIds) {
+            long requestedMicros = ReferenceClock.getMicros();
+            try {
+                ResultVersion version = client.requestVersion(eventId);
+                lastRequestedByEventId.put(eventId, version);
+                recordVersion(version, requestedMicros);
+                ResultTotals totals = version.event().manifest().totals();
+                List<String> missingRegions = version.event().manifest().missingRegions();
+                log.printProgress(String.format(
+                        Locale.ROOT,
+                        "%s result version %d: %,.1f kWh (95%% interval %,.1f to %,.1f)%s",
+                        eventId,
+                        version.event().manifest().version(),
+                        totals.shedWh() / 1000.0,
+                        totals.shedLowWh() / 1000.0,
+                        totals.shedHighWh() / 1000.0,
+                        missingRegions.isEmpty() ? "" : ", without " + missingRegions));
+            } catch (ProblemException e) {
+                log.printProgress("request_results " + eventId + " failed: " + e.getMessage());
+            }
+        }
+    }
+
+    void readVersions(List<String> eventIds) {
+        for (String eventId : eventIds) {
+            try {
+                client.listVersions(eventId).forEach(version -> recordVersion(version, null));
+            } catch (ProblemException e) {
+                log.printProgress("read_result_versions " + eventId + " failed: " + e.getMessage());
+            }
+        }
+    }
+
+    /** Records the rows of each event's last requested version. This is left until the timeline has ended. */
+    void recordRows() throws IOException {
+        for (ResultVersion version : lastRequestedByEventId.values()) {
+            Map<String, RegionalManifest> manifestsByRegion = version.regions().stream()
+                    .map(PublishedManifest::manifest)
+                    .collect(Collectors.toMap(RegionalManifest::region, manifest -> manifest));
+            client.forEachTreatedRow(
+                    version,
+                    (region, row) -> history.appendRecord(
+                            HistoryFile.RESULT_ROWS,
+                            describeRow(Objects.requireNonNull(manifestsByRegion.get(region)), row)));
+        }
+    }
+
+    private static ResultRowRecord describeRow(RegionalManifest manifest, ResultRow row) {
+        int windowIntervalCount = manifest.parameters().countWindowIntervals();
+        int excludedIntervalCount = row.participant().excludedIntervals().stream()
+                .mapToInt(range -> Math.clamp(range.end(), 0, windowIntervalCount)
+                        - Math.clamp(range.start(), 0, windowIntervalCount))
+                .sum();
+        boolean hasBaseline = !row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY);
+        return new ResultRowRecord(
+                manifest.eventId(),
+                manifest.region(),
+                manifest.version(),
+                row.participant().deviceId(),
+                (double) row.shedWh(),
+                hasBaseline ? row.meteredWh() : null,
+                hasBaseline ? windowIntervalCount - row.missingIntervalCount() - excludedIntervalCount : null);
+    }
+
+    private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {
+        long readMicros = ReferenceClock.getMicros();
+        recordManifest(version.event(), null, requestedMicros, readMicros);
+        version.regions()
+                .forEach(regional ->
+                        recordManifest(regional, regional.manifest().region(), requestedMicros, readMicros));
+    }
+
+    private void recordManifest(
+            PublishedManifest<?> published, @Nullable String region, @Nullable Long requestedMicros, long readMicros) {
+        Manifest manifest = published.manifest();
+        history.appendRecord(
+                HistoryFile.RESULTS,
+                new ResultRecord(
+                        requestedMicros,
+                        readMicros,
+                        manifest.eventId(),
+                        region,
+                        manifest.version(),
+                        published.hash(),
+                        manifest.previousHash().isEmpty() ? null : manifest.previousHash(),
+                        manifest.totals().shedWh() / 1000.0,
+                        Mappers.JSON.valueToTree(published)));
+    }
+}

@@ -1,0 +1,57 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.RegionEventStatus;
+import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.history.RoundRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Copies the devices of every committed round from the operator API into the history. */
+final class RoundRecorder {
+    private RoundRecorder() {}
+
+    /** @throws IOException if a region does not answer, because a history without its rounds cannot be checked */
+    static void recordRounds(OperatorClient center, List<String> eventIds, HistoryWriter history) throws IOException {
+        for (String eventId : eventIds) {
+            EventStatus status = center.getEventStatus(eventId);
+            if (!status.unreachableRegions().isEmpty()) {
+                throw new IOException(
+                        "Cannot read the rounds of event " + eventId + " in " + status.unreachableRegions());
+            }
+            for (RegionEventStatus region : status.regions()) {
+                for (RoundStatus round : region.rounds()) {
+                    history.appendRecord(HistoryFile.ROUNDS, readRound(center, eventId, region.region(), round));
+                }
+            }
+        }
+    }
+
+    private static RoundRecord readRound(OperatorClient center, String eventId, String region, RoundStatus round)
+            throws IOException {
+        List<String> addedIds = new ArrayList<>();
+        List<String> releasedIds = new ArrayList<>();
+        if (round.addedCount() + round.releasedCount() > 0) {
+            center.readRoundDevices(
+                    eventId,
+                    region,
+                    round.round(),
+                    (deviceId, isAdded) -> (isAdded ? addedIds : releasedIds).add(deviceId));
+        }
+        return new RoundRecord(
+                eventId,
+                region,
+                round.round(),
+                round.revision(),
+                round.epoch(),
+                round.controlIndex(),
+                ReferenceClock.toMicros(round.time()),
+                addedIds,
+                releasedIds);
+    }
+}

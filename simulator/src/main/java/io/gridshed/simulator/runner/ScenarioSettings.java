@@ -1,0 +1,45 @@
+package io.gridshed.simulator.runner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.simulator.scenario.Scenario;
+import java.time.Duration;
+import java.util.Map;
+
+/** The cluster settings that a scenario implies. */
+public final class ScenarioSettings {
+    private static final String RESTORE_WINDOW_KEY = "max_default_restore_window";
+
+    private ScenarioSettings() {}
+
+    /** Returns {@code config} with the scenario's own settings, and appliance times divided by its time factor. */
+    public static ClusterConfig applySettings(Scenario scenario, ClusterConfig config) {
+        ClusterConfig result = config;
+        try {
+            for (Map.Entry<String, JsonNode> section :
+                    scenario.cluster().settings().entrySet()) {
+                result = result.withSettings(section.getKey(), section.getValue());
+            }
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("cluster: " + e.getMessage(), e);
+        }
+        double timeFactor = scenario.behavior().timeFactor();
+        DispatchSettings dispatch = result.getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
+        ObjectNode center = result.settings().get("center") instanceof ObjectNode keys
+                ? keys.deepCopy()
+                : Mappers.JSON.createObjectNode();
+        Duration restoreWindowCap = result.getSettings("center", CenterSettings.class, CenterSettings.DEFAULT)
+                .maxDefaultRestoreWindow();
+        center.put(
+                RESTORE_WINDOW_KEY,
+                Duration.ofMillis(Math.round(restoreWindowCap.toMillis() / timeFactor))
+                        .toString());
+        return result.withSettings("dispatch", dispatch.scaleByTimeFactor(timeFactor))
+                .withSettings("center", center);
+    }
+}

@@ -1,0 +1,106 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.fault.ServerStepRunner;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.Step;
+import io.gridshed.simulator.scenario.Timeline;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** One pass through a scenario's timeline, on a cluster and a fleet that are ready. */
+final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
+    private final Scenario scenario;
+    private final Fleet fleet;
+    private final HistoryWriter history;
+    private final RunLog log;
+    private final ServerStepRunner serverSteps;
+    private final Map<String, OperatorClient> clientsBySite;
+    private final OperatorClient center;
+    private final RequestSender sender;
+    private final ResultRecorder results;
+    private final OperatorStepRunner operatorSteps;
+    private final EventMonitor monitor;
+
+    TimelineRun(
+            Scenario scenario,
+            ClusterDirectory directory,
+            Fleet fleet,
+            HistoryWriter history,
+            RunLog log,
+            ServerStepRunner serverSteps) {
+        this.scenario = scenario;
+        this.fleet = fleet;
+        this.history = history;
+        this.log = log;
+        this.serverSteps = serverSteps;
+        clientsBySite = directory.readConfig().getSiteNames().stream()
+                .collect(Collectors.toMap(site -> site, site -> OperatorClient.connect(directory, site)));
+        center = Objects.requireNonNull(clientsBySite.get(ClusterConfig.CENTER));
+        sender = new RequestSender(clientsBySite, history, fleet, log);
+        results = new ResultRecorder(center, history, log);
+        operatorSteps = new OperatorStepRunner(sender, results, fleet, log.getStartMicros());
+        monitor = new EventMonitor(center, sender::getAcceptedEventIds, fleet, history, log);
+    }
+
+    /** Returns at {@code duration_s}, or when the last step has ended, with the fleet stopped. */
+    void runTimeline() throws IOException, InterruptedException {
+        history.appendRecord(
+                HistoryFile.RUN,
+                new RunRecord(
+                        RunRecord.FORMAT_VERSION,
+                        scenario.name(),
+                        scenario.seed(),
+                        scenario.deviceCount(),
+                        log.getStartMicros(),
+                        scenario.durationSeconds(),
+                        scenario.telemetry().intervalSeconds()));
+        Timeline.sleepUntil(log.getStartMicros());
+        fleet.startTimeline();
+        try (fleet; monitor) {
+            monitor.startPolling();
+            new Timeline(scenario, log.getStartMicros(), this).runSteps();
+        }
+    }
+
+    /** Records the rounds and results of every event. Every site must be reachable. */
+    void recordServerState() throws IOException {
+        List<String> eventIds = sender.findExistingEventIds(center);
+        RoundRecorder.recordRounds(center, eventIds, history);
+        results.readVersions(eventIds);
+        results.recordRows();
+    }
+
+    @Override
+    public void waitForTrigger(Step step, Step.Trigger trigger, long dueMicros) throws InterruptedException {
+        monitor.waitForTrigger(trigger, dueMicros);
+    }
+
+    @Override
+    public void runStep(Step step, int stepIndex, Runnable startedCallback) throws IOException, InterruptedException {
+        switch (step.action()) {
+            case Step.OnDevices(DeviceStep action) -> {
+                fleet.runStep(action, stepIndex, step.saveAs());
+                log.printProgress(step.source().path("action").asText());
+            }
+            case Step.OnServers(ServerStep action) -> serverSteps.runStep(action, step.saveAs(), startedCallback);
+            case Step.ByOperator action -> operatorSteps.runStep(step, action, stepIndex, startedCallback);
+        }
+    }
+
+    @Override
+    public void close() {
+        clientsBySite.values().forEach(OperatorClient::close);
+    }
+}
