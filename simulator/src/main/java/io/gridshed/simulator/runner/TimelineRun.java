@@ -68,7 +68,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                         scenario.telemetry().intervalSeconds()));
         Timeline.sleepUntil(log.getStartMicros());
         fleet.startTimeline();
-        try (fleet; monitor) {
+        try (fleet;
+                monitor) {
             monitor.startPolling();
             new Timeline(scenario, log.getStartMicros(), this).runSteps();
         }
