@@ -1,0 +1,5 @@
+/** The {@code history} commands. */
+@NullMarked
+package io.gridshed.cli.history;
+
+import org.jspecify.annotations.NullMarked;

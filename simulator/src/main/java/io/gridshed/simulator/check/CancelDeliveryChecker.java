@@ -1,0 +1,99 @@
+package io.gridshed.simulator.check;
+
+import io.gridshed.protocol.message.Command;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.LoggedCommand;
+
+/**
+ * P4: once a cancel is acknowledged for a region, no reply to a later request and no later push carries the event's
+ * curtailment, no device applies one after the delivery window, and every reachable device that holds one is sent a
+ * newer state.
+ */
+final class CancelDeliveryChecker extends PromiseChecker {
+    private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
+
+    /** More than two default keepalive intervals, so that an online device has made contact. */
+    private static final long CONTACT_TIMEOUT_MICROS = 60 * RunFacts.MICROS_PER_SECOND;
+
+    /** Whether a state newer than the applied one has entered the device's link. */
+    private final boolean[] hasNewerInTransit;
+
+    private final boolean[] isReported;
+
+    CancelDeliveryChecker(RunFacts facts) {
+        super(Promise.P4, facts);
+        hasNewerInTransit = new boolean[facts.devices.getCount()];
+        isReported = new boolean[facts.devices.getCount()];
+    }
+
+    @Override
+    void checkDeviceRow(int device, DeviceLogRow row) {
+        LoggedCommand command = row.command();
+        switch (row.kind()) {
+            case TRANSMITTED -> {
+                if (command != null) {
+                    hasNewerInTransit[device] |= facts.deviceStates.compareWithApplied(device, command) > 0;
+                    checkTimeliness(device, row, command, facts.getTransitMicros());
+                }
+            }
+            case APPLIED -> {
+                if (command != null) {
+                    // A curtailment may arrive after the release that superseded it was sent, and lost.
+                    hasNewerInTransit[device] &= command.isCurtailment() && isAfterCancel(row, command);
+                    checkTimeliness(device, row, command, DELIVERY_WINDOW_MICROS + facts.getTransitMicros());
+                }
+            }
+            case LINK_DOWN, REBOOTED -> checkRelease(device, row.timeMicros());
+            default -> {}
+        }
+    }
+
+    @Override
+    void finishCheck() {
+        for (int device = 0; device < hasNewerInTransit.length; device++) {
+            checkRelease(device, facts.endMicros);
+        }
+    }
+
+    private boolean isAfterCancel(DeviceLogRow row, LoggedCommand command) {
+        EventFacts event = facts.findEvent(command.eventId());
+        return event != null && row.timeMicros() > event.cancelSentMicros;
+    }
+
+    private void checkTimeliness(int device, DeviceLogRow row, LoggedCommand command, long toleranceMicros) {
+        EventFacts event = facts.findEvent(command.eventId());
+        if (event == null || row.timeMicros() <= event.cancelSentMicros) {
+            return;
+        }
+        long cancelMicros = event.getCancelAcknowledgedMicros(facts.devices.getRegions(device));
+        if (cancelMicros == RunFacts.NEVER) {
+            return;
+        }
+        boolean isLate = row.requestSentMicros() > cancelMicros || row.timeMicros() > cancelMicros + toleranceMicros;
+        require(
+                !(command.isCurtailment() && isLate),
+                () -> "%s request_sent_us=%d: a curtailment after the cancel acknowledged at received_us=%d"
+                        .formatted(describeRow(row), row.requestSentMicros(), cancelMicros));
+    }
+
+    private void checkRelease(int device, long nowMicros) {
+        DeviceStates states = facts.deviceStates;
+        EventFacts event = states.curtailmentEvent[device];
+        if (event == null || !states.holdsCurtailment[device] || isReported[device]) {
+            return;
+        }
+        long cancelMicros = event.getCancelAcknowledgedMicros(facts.devices.getRegions(device));
+        long sinceMicros = nowMicros - CONTACT_TIMEOUT_MICROS;
+        boolean hadContact = Math.max(cancelMicros, states.onlineSinceMicros[device]) <= sinceMicros
+                && facts.devices.getRegions(device).stream()
+                        .allMatch(region -> facts.faults.canServe(region, sinceMicros, nowMicros));
+        if (hadContact) {
+            isReported[device] = true;
+            require(
+                    hasNewerInTransit[device],
+                    () ->
+                            "device_id=%s was online until time_us=%d, but was sent nothing after the cancel of event_id=%s"
+                                    .formatted(facts.devices.getDeviceId(device), nowMicros, event.eventId));
+        }
+    }
+}

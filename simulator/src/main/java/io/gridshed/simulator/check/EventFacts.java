@@ -1,0 +1,123 @@
+package io.gridshed.simulator.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.OperatorRecord.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the operator's requests and their responses establish about one event. Times are {@link RunFacts#NEVER} if unset. */
+final class EventFacts {
+    final String eventId;
+
+    /** The committed attempts of submits, amends and cancels, in the order in which they were sent. */
+    final List<OperatorRecord> committedAttempts = new ArrayList<>();
+
+    final Set<String> refusedRegions = new HashSet<>();
+    boolean hasRefusedSubmit;
+
+    /** The first send of a submit that was not refused, and so may have taken effect. */
+    long submitSentMicros = RunFacts.NEVER;
+
+    long cancelSentMicros = RunFacts.NEVER;
+    long startMicros = RunFacts.NEVER;
+
+    /** The earliest end in any response. */
+    long earliestEndMicros = RunFacts.NEVER;
+
+    /** The latest hard end that the event may ever have had. */
+    long latestHardEndMicros = Long.MIN_VALUE;
+
+    @Nullable
+    String scopeRegion;
+
+    @Nullable
+    String scopeFeeder;
+
+    private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
+
+    EventFacts(String eventId) {
+        this.eventId = eventId;
+    }
+
+    /** {@code request} holds all attempts with the same request identifier. */
+    void addAttempt(OperatorRecord attempt, List<OperatorRecord> request) {
+        boolean isCommitted = request.stream().anyMatch(RunFacts::isCommitted);
+        boolean isRefused = !isCommitted && request.stream().anyMatch(other -> other.outcome() == Outcome.REFUSED);
+        if (isRefused) {
+            hasRefusedSubmit |= attempt.action().equals(OperatorRecord.SUBMIT_EVENT);
+            return;
+        }
+        switch (attempt.action()) {
+            case OperatorRecord.SUBMIT_EVENT -> {
+                addSubmit(attempt);
+                addSchedule(attempt, isCommitted);
+            }
+            case OperatorRecord.AMEND_EVENT -> addSchedule(attempt, isCommitted);
+            case OperatorRecord.CANCEL_EVENT -> addCancel(attempt);
+            default -> {
+                return;
+            }
+        }
+        if (RunFacts.isCommitted(attempt)) {
+            committedAttempts.add(attempt);
+        }
+    }
+
+    boolean mayBeAccepted() {
+        return submitSentMicros != RunFacts.NEVER;
+    }
+
+    /** Returns when a cancel had been acknowledged for all of {@code regions}. */
+    long getCancelAcknowledgedMicros(List<String> regions) {
+        long latestMicros = Long.MIN_VALUE;
+        for (String region : regions) {
+            latestMicros = Math.max(latestMicros, cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER));
+        }
+        return latestMicros;
+    }
+
+    /** Returns until when the event is certain to be running. */
+    long getRunningUntilMicros() {
+        return Math.min(earliestEndMicros, cancelSentMicros);
+    }
+
+    private void addSubmit(OperatorRecord attempt) {
+        submitSentMicros = Math.min(submitSentMicros, attempt.sentMicros());
+        refusedRegions.addAll(attempt.refusedRegions());
+        JsonNode scope = attempt.scope();
+        if (scope != null) {
+            scopeRegion = scope.path("region").textValue();
+            scopeFeeder = scope.path("feeder").textValue();
+        }
+    }
+
+    private void addSchedule(OperatorRecord attempt, boolean isRequestCommitted) {
+        if (RunFacts.isCommitted(attempt)) {
+            startMicros = Math.min(startMicros, resolveTime(attempt.startMicros()));
+            earliestEndMicros = Math.min(earliestEndMicros, resolveTime(attempt.endMicros()));
+            latestHardEndMicros = Math.max(latestHardEndMicros, resolveTime(attempt.hardEndMicros()));
+        } else if (!isRequestCommitted) {
+            // The outcome stayed unknown, so the end may have moved to any time from then on.
+            earliestEndMicros = Math.min(earliestEndMicros, attempt.sentMicros());
+            latestHardEndMicros = RunFacts.NEVER;
+        }
+    }
+
+    private void addCancel(OperatorRecord attempt) {
+        cancelSentMicros = Math.min(cancelSentMicros, attempt.sentMicros());
+        if (RunFacts.isCommitted(attempt)) {
+            attempt.effectiveRegions()
+                    .forEach(region -> cancelMicrosByRegion.merge(region, attempt.receivedMicros(), Math::min));
+        }
+    }
+
+    private static long resolveTime(@Nullable Long micros) {
+        return micros == null ? RunFacts.NEVER : micros;
+    }
+}

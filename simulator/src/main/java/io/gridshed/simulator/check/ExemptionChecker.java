@@ -1,0 +1,88 @@
+package io.gridshed.simulator.check;
+
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.LoggedCommand;
+import io.gridshed.simulator.history.OperatorRecord;
+import java.util.Arrays;
+
+/**
+ * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none. A device that opts
+ * out locally stops curtailing at once, and applies and starts none until it opts in.
+ */
+final class ExemptionChecker extends PromiseChecker {
+    /** Since when the region has acknowledged the device's exemption or opt-out. */
+    private final long[] exemptSinceMicros;
+
+    private final long[] optedOutSinceMicros;
+
+    ExemptionChecker(RunFacts facts) {
+        super(Promise.P6, facts);
+        exemptSinceMicros = new long[facts.devices.getCount()];
+        optedOutSinceMicros = new long[facts.devices.getCount()];
+        Arrays.fill(optedOutSinceMicros, RunFacts.NEVER);
+        Arrays.setAll(exemptSinceMicros, device -> {
+            DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
+            return attributes.isExempt() || attributes.isOptedOut() ? 0 : RunFacts.NEVER;
+        });
+        facts.attempts.stream()
+                .filter(attempt -> attempt.action().equals(OperatorRecord.SET_EXEMPTION))
+                .forEach(this::addExemption);
+    }
+
+    private void addExemption(OperatorRecord attempt) {
+        for (String deviceId : attempt.deviceIds()) {
+            int device = facts.devices.getIndex(deviceId);
+            if (attempt.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED
+                    || facts.devices.getRegions(device).stream()
+                            .allMatch(region -> RunFacts.isEffectiveIn(attempt, region))) {
+                exemptSinceMicros[device] = Math.min(exemptSinceMicros[device], attempt.receivedMicros());
+            }
+        }
+    }
+
+    @Override
+    void checkDeviceRow(int device, DeviceLogRow row) {
+        checkStopped(device, row.timeMicros());
+        LoggedCommand command = row.command();
+        boolean isCurtailment = command != null && command.isCurtailment();
+        switch (row.kind()) {
+            case OPTED_OUT -> optedOutSinceMicros[device] = Math.min(optedOutSinceMicros[device], row.timeMicros());
+            case OPTED_IN -> optedOutSinceMicros[device] = RunFacts.NEVER;
+            case TRANSMITTED -> checkExempt(device, row, isCurtailment, facts.getTransitMicros());
+            case APPLIED -> checkExempt(device, row, isCurtailment, 0);
+            default -> {}
+        }
+        boolean isObeyed = row.kind() == DeviceLogKind.CURTAILMENT_STARTED
+                || (row.kind() == DeviceLogKind.APPLIED && isCurtailment);
+        if (optedOutSinceMicros[device] != RunFacts.NEVER) {
+            require(!isObeyed, () -> describeRow(row) + ": opted out since time_us=" + optedOutSinceMicros[device]);
+        }
+    }
+
+    @Override
+    void finishCheck() {
+        for (int device = 0; device < optedOutSinceMicros.length; device++) {
+            checkStopped(device, facts.endMicros);
+        }
+    }
+
+    private void checkExempt(int device, DeviceLogRow row, boolean isCurtailment, long toleranceMicros) {
+        long sinceMicros = exemptSinceMicros[device];
+        if (sinceMicros != RunFacts.NEVER
+                && (row.requestSentMicros() > sinceMicros || row.timeMicros() > sinceMicros + toleranceMicros)) {
+            require(
+                    !isCurtailment,
+                    () -> describeRow(row) + ": exempt or opted out since "
+                            + (sinceMicros == 0 ? "the start" : "received_us=" + sinceMicros));
+        }
+    }
+
+    private void checkStopped(int device, long nowMicros) {
+        long sinceMicros = optedOutSinceMicros[device];
+        if (facts.deviceStates.isCurtailing[device] && nowMicros - facts.getTransitMicros() > sinceMicros) {
+            reportViolation(() -> "device_id=%s is curtailed at time_us=%d, after its opt-out at time_us=%d"
+                    .formatted(facts.devices.getDeviceId(device), nowMicros, sinceMicros));
+        }
+    }
+}

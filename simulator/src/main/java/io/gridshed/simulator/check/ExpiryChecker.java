@@ -1,0 +1,63 @@
+package io.gridshed.simulator.check;
+
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.LoggedCommand;
+
+/**
+ * P5: an appliance is never curtailed after the expiry of its newest curtailment, and no expiry lies beyond one lease
+ * or the event's hard end.
+ */
+final class ExpiryChecker extends PromiseChecker {
+    private static final long MAX_LEASE_MICROS = 15 * 60 * RunFacts.MICROS_PER_SECOND;
+
+    private final long[] reportedExpiryMicros;
+
+    ExpiryChecker(RunFacts facts) {
+        super(Promise.P5, facts);
+        reportedExpiryMicros = new long[facts.devices.getCount()];
+    }
+
+    @Override
+    void checkDeviceRow(int device, DeviceLogRow row) {
+        LoggedCommand command = row.command();
+        if (facts.deviceStates.isCurtailing[device] || row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
+            checkUnexpired(device, row.timeMicros());
+        }
+        if (row.kind() == DeviceLogKind.TRANSMITTED && command != null && command.isCurtailment()) {
+            EventFacts event = facts.findEvent(command.eventId());
+            long hardEndMicros = event == null || !event.mayBeAccepted() ? RunFacts.NEVER : event.latestHardEndMicros;
+            long limitMicros =
+                    Math.min(hardEndMicros, row.timeMicros() + MAX_LEASE_MICROS + RunFacts.SERVER_SKEW_MICROS);
+            require(
+                    command.expiresAtMicros() > 0 && command.expiresAtMicros() <= limitMicros,
+                    () -> "%s: expires_at_us=%d is not within the lease and hard end, which allow %d"
+                            .formatted(describeRow(row), command.expiresAtMicros(), limitMicros));
+        }
+    }
+
+    @Override
+    void finishCheck() {
+        for (int device = 0; device < reportedExpiryMicros.length; device++) {
+            if (facts.deviceStates.isCurtailing[device]) {
+                checkUnexpired(device, facts.endMicros);
+            }
+        }
+    }
+
+    private void checkUnexpired(int device, long nowMicros) {
+        long expiresAtMicros = facts.deviceStates.expiresAtMicros[device];
+        // A curtailment without any command has no expiry; the scope check reports it.
+        if (expiresAtMicros == reportedExpiryMicros[device]) {
+            return;
+        }
+        boolean isUnexpired = nowMicros <= expiresAtMicros + facts.simulatorLagMicros;
+        if (!isUnexpired) {
+            reportedExpiryMicros[device] = expiresAtMicros;
+        }
+        require(
+                isUnexpired,
+                () -> "device_id=%s is curtailed at time_us=%d, after expires_at_us=%d"
+                        .formatted(facts.devices.getDeviceId(device), nowMicros, expiresAtMicros));
+    }
+}

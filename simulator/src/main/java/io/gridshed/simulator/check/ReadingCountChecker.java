@@ -1,0 +1,177 @@
+package io.gridshed.simulator.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.ResultRowRecord;
+import io.gridshed.simulator.history.RoundRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * P7: a result row counts every reading of its window that was acknowledged before the version was requested, counts
+ * the energy that the device sent, and shares no interval with the row of another event.
+ */
+final class ReadingCountChecker extends PromiseChecker {
+    /** One device's row in one version, and what its acknowledgements say that the row should hold. */
+    private static final class Row {
+        final int readingCount;
+        final long actualWattHours;
+        int requiredCount;
+        int knownCount;
+        long knownWattHours;
+
+        Row(int readingCount, long actualWattHours) {
+            this.readingCount = readingCount;
+            this.actualWattHours = actualWattHours;
+        }
+    }
+
+    /** @param requestedMicros when the request that created the version was sent, or 0 if that is unknown */
+    private record Version(
+            ResultVersionKey key,
+            long startSeconds,
+            long endSeconds,
+            long requestedMicros,
+            Int2ObjectOpenHashMap<Row> rows) {}
+
+    /** Only an injected implausible reading yields such a sum. Results rightly leave that reading out. */
+    private static final long IMPOSSIBLE_WATT_HOURS = 5_000_000;
+
+    private final int intervalSeconds;
+    private final Map<ResultVersionKey, Version> versions = new HashMap<>();
+    private final Map<String, RoaringBitmap> selectedByEventId = new HashMap<>();
+
+    ReadingCountChecker(RunFacts facts) {
+        super(Promise.P7, facts);
+        intervalSeconds = facts.source.readRun().intervalSeconds();
+    }
+
+    @Override
+    void checkRound(RoundRecord round) {
+        RoaringBitmap selected = selectedByEventId.computeIfAbsent(round.eventId(), _ -> new RoaringBitmap());
+        round.addedDeviceIds().forEach(deviceId -> selected.add(facts.devices.getIndex(deviceId)));
+    }
+
+    @Override
+    void checkResultRow(ResultRowRecord row) {
+        Integer readingCount = row.readingCount();
+        Long actualWattHours = row.actualWattHours();
+        if (readingCount != null && actualWattHours != null) {
+            Version version = versions.computeIfAbsent(ResultVersionKey.fromRow(row), this::createVersion);
+            int device = facts.devices.getIndex(row.deviceId());
+            if (version.rows.put(device, new Row(readingCount, actualWattHours)) != null) {
+                reportViolation(() -> version.key + " has two rows for device_id=" + row.deviceId());
+            }
+        }
+    }
+
+    @Override
+    void finishCheck() {
+        if (versions.isEmpty()) {
+            return;
+        }
+        List<Version> all = new ArrayList<>(versions.values());
+        facts.source.forEachRow(HistoryTables.ACKNOWLEDGED_READINGS, readings -> {
+            int device = facts.devices.getIndex(readings.deviceId());
+            all.forEach(version -> addReadings(version, version.rows.get(device), readings));
+        });
+        for (Version version : all) {
+            version.rows.int2ObjectEntrySet().fastForEach(entry -> {
+                checkRow(version, entry.getIntKey(), entry.getValue());
+                all.forEach(other -> checkOverlap(version, other, entry.getIntKey(), entry.getValue()));
+            });
+        }
+    }
+
+    private Version createVersion(ResultVersionKey key) {
+        List<ResultRecord> reads = facts.manifests.stream()
+                .filter(manifest -> ResultVersionKey.fromManifest(manifest).equals(key))
+                .toList();
+        if (reads.isEmpty()) {
+            throw new InvalidInputException("The history has result rows, but no manifest, for " + key);
+        }
+        // A request may return an existing version, but only one that counts all readings acknowledged by then.
+        long requestedMicros = reads.stream()
+                .mapToLong(read -> Objects.requireNonNullElse(read.requestedMicros(), 0L))
+                .max()
+                .orElseThrow();
+        JsonNode manifest = reads.getFirst().manifest();
+        return new Version(
+                key,
+                parseSeconds(key, manifest, "window_start"),
+                parseSeconds(key, manifest, "window_end"),
+                requestedMicros,
+                new Int2ObjectOpenHashMap<>());
+    }
+
+    private static long parseSeconds(ResultVersionKey key, JsonNode manifest, String field) {
+        String text = manifest.findPath(field).asText();
+        try {
+            return Instant.parse(text).getEpochSecond();
+        } catch (DateTimeParseException e) {
+            throw new InvalidInputException("The manifest of " + key + " has " + field + "=" + text + ", not a time");
+        }
+    }
+
+    private void addReadings(Version version, @Nullable Row row, AcknowledgedReadingsRow readings) {
+        long startSeconds = readings.firstIntervalStartSeconds();
+        long endSeconds = startSeconds + (long) readings.readingCount() * readings.intervalSeconds();
+        long overlapSeconds = Math.min(endSeconds, version.endSeconds) - Math.max(startSeconds, version.startSeconds);
+        if (row == null || overlapSeconds <= 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
+            return;
+        }
+        if (readings.timeMicros() < version.requestedMicros) {
+            row.requiredCount += (int) (overlapSeconds / intervalSeconds);
+        }
+        if (overlapSeconds == endSeconds - startSeconds) {
+            row.knownCount += readings.readingCount();
+            row.knownWattHours += readings.energyWattHours();
+        }
+    }
+
+    private void checkRow(Version version, int device, Row row) {
+        long windowCount = (version.endSeconds - version.startSeconds) / intervalSeconds;
+        // Some readings of such a device may belong to another region or another event.
+        boolean mayShareReadings = facts.devices.getRegions(device).size() > 1
+                || selectedByEventId.entrySet().stream()
+                        .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
+                                && entry.getValue().contains(device));
+        long minimumCount = mayShareReadings ? 0 : row.requiredCount;
+        require(
+                row.readingCount >= minimumCount && row.readingCount <= windowCount,
+                () -> "%s: reading_count=%d, but %d were acknowledged and the window has %d intervals"
+                        .formatted(describeRow(version, device), row.readingCount, minimumCount, windowCount));
+        if (row.readingCount == windowCount && row.knownCount == windowCount) {
+            require(
+                    row.actualWattHours == row.knownWattHours,
+                    () -> "%s: actual_wh=%d, but the acknowledged readings total %d"
+                            .formatted(describeRow(version, device), row.actualWattHours, row.knownWattHours));
+        }
+    }
+
+    private void checkOverlap(Version version, Version other, int device, Row row) {
+        Row otherRow = version.key.eventId().compareTo(other.key.eventId()) < 0 ? other.rows.get(device) : null;
+        if (otherRow != null && version.startSeconds < other.endSeconds && other.startSeconds < version.endSeconds) {
+            long unionSeconds =
+                    Math.max(version.endSeconds, other.endSeconds) - Math.min(version.startSeconds, other.startSeconds);
+            require(
+                    row.readingCount + otherRow.readingCount <= unionSeconds / intervalSeconds,
+                    () -> describeRow(version, device) + ": counts an interval that " + other.key + " counts too");
+        }
+    }
+
+    private String describeRow(Version version, int device) {
+        return "device_id=" + facts.devices.getDeviceId(device) + " in " + version.key;
+    }
+}

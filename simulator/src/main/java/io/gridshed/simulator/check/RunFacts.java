@@ -1,0 +1,91 @@
+package io.gridshed.simulator.check;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.SimulatorRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The small parts of a history, which are read whole before the large ones stream past the checkers. */
+final class RunFacts {
+    static final long NEVER = Long.MAX_VALUE;
+    static final long MICROS_PER_SECOND = 1_000_000;
+
+    /** How far region time may be from the reference clock. */
+    static final long SERVER_SKEW_MICROS = MICROS_PER_SECOND;
+
+    final HistorySource source;
+    final long endMicros;
+
+    /** The longest measured delay of the simulator itself, by which a row's time may be later than the real one. */
+    final long simulatorLagMicros;
+
+    /** All attempts, in the order in which they were sent. */
+    final List<OperatorRecord> attempts;
+
+    final ImmutableListMultimap<String, OperatorRecord> attemptsByRequestId;
+    final List<ResultRecord> manifests;
+    final DeviceFacts devices;
+    final DeviceStates deviceStates;
+    final FaultTimeline faults;
+    final Map<String, EventFacts> events = new HashMap<>();
+
+    RunFacts(HistorySource source) {
+        this.source = source;
+        RunRecord run = source.readRun();
+        endMicros = run.startMicros() + Math.round(run.durationSeconds() * MICROS_PER_SECOND);
+        simulatorLagMicros = Math.round(1000
+                * source.readRecords(HistoryFile.SIMULATOR).stream()
+                        .mapToDouble(SimulatorRecord::lagMaxMillis)
+                        .max()
+                        .orElse(0));
+        attempts = source.readRecords(HistoryFile.OPERATOR).stream()
+                .sorted(comparingLong(OperatorRecord::sentMicros))
+                .toList();
+        attemptsByRequestId = Multimaps.index(attempts, OperatorRecord::requestId);
+        manifests = source.readRecords(HistoryFile.RESULTS);
+        devices = new DeviceFacts(source, attempts);
+        deviceStates = new DeviceStates(devices.getCount());
+        faults = new FaultTimeline(source.readRecords(HistoryFile.SERVER_FAULTS));
+        for (OperatorRecord attempt : attempts) {
+            String eventId = attempt.eventId();
+            if (eventId != null) {
+                events.computeIfAbsent(eventId, EventFacts::new)
+                        .addAttempt(attempt, attemptsByRequestId.get(attempt.requestId()));
+            }
+        }
+    }
+
+    @Nullable
+    EventFacts findEvent(String eventId) {
+        return events.get(eventId);
+    }
+
+    /** Returns when the first attempt of {@code attempt}'s request was sent: the earliest time of its effect. */
+    long getFirstSentMicros(OperatorRecord attempt) {
+        return attemptsByRequestId.get(attempt.requestId()).getFirst().sentMicros();
+    }
+
+    /** Returns how much later than a node's send a datagram may be logged as transmitted. */
+    long getTransitMicros() {
+        return MICROS_PER_SECOND + simulatorLagMicros;
+    }
+
+    static boolean isCommitted(OperatorRecord attempt) {
+        return attempt.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED
+                || attempt.outcome() == OperatorRecord.Outcome.PENDING;
+    }
+
+    /** A pending response is an acknowledgement for the regions that it names as effective. */
+    static boolean isEffectiveIn(OperatorRecord attempt, String region) {
+        return isCommitted(attempt) && attempt.effectiveRegions().contains(region);
+    }
+}

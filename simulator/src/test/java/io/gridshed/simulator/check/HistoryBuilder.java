@@ -1,0 +1,276 @@
+package io.gridshed.simulator.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.gridshed.simulator.check.CheckReport.PromiseResult;
+import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.DeviceRow;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.LoggedCommand;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.OperatorRecord.Outcome;
+import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.ResultRowRecord;
+import io.gridshed.simulator.history.RoundRecord;
+import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.ServerFaultRecord;
+import io.gridshed.simulator.history.ServerFaultRecord.Server;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds small histories. Times are seconds from the start of the run, and each request takes one second. */
+final class HistoryBuilder {
+    static final List<String> ALL_REGIONS = List.of("north", "south");
+    static final List<String> NORTH_NODES = List.of("north-1", "north-2", "north-3");
+    static final List<String> CENTER_NODES = List.of("center-1", "center-2", "center-3");
+    static final int EVENT_END_SECONDS = 3000;
+    static final int HARD_END_SECONDS = 3300;
+
+    private static final long START_SECONDS = 1_800_000_000;
+
+    private final MemoryHistory history;
+
+    HistoryBuilder(int durationSeconds) {
+        history = new MemoryHistory(new RunRecord(1, "test", 1, 4, toMicros(0), durationSeconds, 60));
+        addDevice("n1", "north", false, false);
+        addDevice("s1", "south", false, false);
+        addDevice("exempt", "north", true, false);
+        addDevice("opted_out", "north", false, true);
+    }
+
+    /** Starts with event E1, acknowledged at 11 s, whose curtailment (1, 10) n1 obeys from 12 s until at most 700 s. */
+    static HistoryBuilder createCurtailedHistory(int durationSeconds) {
+        return new HistoryBuilder(durationSeconds)
+                .submitEvent(10)
+                .addRound(10.5, "north", 1, "n1")
+                .deliverCommand(12, "n1", createCurtailment(10, 700))
+                .addRow(12, "n1", DeviceLogKind.CURTAILMENT_STARTED);
+    }
+
+    static long toMicros(double seconds) {
+        return START_SECONDS * 1_000_000 + Math.round(seconds * 1e6);
+    }
+
+    static LoggedCommand createCurtailment(long index, double expirySeconds) {
+        return new LoggedCommand(1, index, "E1", true, toMicros(expirySeconds), "curtail" + index);
+    }
+
+    static LoggedCommand createRelease(long index) {
+        return new LoggedCommand(1, index, "E1", false, 0, "release" + index);
+    }
+
+    static JsonNode createScope(String key, String value) {
+        return JsonNodeFactory.instance.objectNode().put(key, value);
+    }
+
+    private void addDevice(String deviceId, String region, boolean isExempt, boolean isOptedOut) {
+        history.appendRow(
+                HistoryTables.DEVICES,
+                new DeviceRow(deviceId, region, region + "-feeder", "thermostat", isExempt, isOptedOut));
+    }
+
+    HistoryBuilder addRow(double seconds, String deviceId, DeviceLogKind kind) {
+        return addRow(seconds, deviceId, kind, null);
+    }
+
+    HistoryBuilder addRow(double seconds, String deviceId, DeviceLogKind kind, LoggedCommand command) {
+        history.appendRow(HistoryTables.DEVICE_LOG, new DeviceLogRow(toMicros(seconds), deviceId, kind, command, 0));
+        return this;
+    }
+
+    HistoryBuilder addReply(double seconds, String deviceId, LoggedCommand command, double requestSeconds) {
+        history.appendRow(
+                HistoryTables.DEVICE_LOG,
+                new DeviceLogRow(
+                        toMicros(seconds), deviceId, DeviceLogKind.TRANSMITTED, command, toMicros(requestSeconds)));
+        return this;
+    }
+
+    HistoryBuilder deliverCommand(double seconds, String deviceId, LoggedCommand command) {
+        return addRow(seconds, deviceId, DeviceLogKind.TRANSMITTED, command)
+                .addRow(seconds, deviceId, DeviceLogKind.APPLIED, command);
+    }
+
+    HistoryBuilder submitEvent(double seconds) {
+        return submitEvent(seconds, Outcome.ACKNOWLEDGED, TextNode.valueOf("all"), ALL_REGIONS, List.of());
+    }
+
+    HistoryBuilder submitEvent(
+            double seconds, Outcome outcome, JsonNode scope, List<String> effective, List<String> refused) {
+        return addAttempt("submit", OperatorRecord.SUBMIT_EVENT, seconds, outcome, effective, refused, scope, 1);
+    }
+
+    HistoryBuilder amendEvent(double seconds, String requestId, Outcome outcome, long revision) {
+        List<String> effective = outcome == Outcome.ACKNOWLEDGED ? ALL_REGIONS : List.of();
+        return addAttempt(
+                requestId, OperatorRecord.AMEND_EVENT, seconds, outcome, effective, List.of(), null, revision);
+    }
+
+    HistoryBuilder cancelEvent(double seconds, List<String> effective) {
+        Outcome outcome = effective.equals(ALL_REGIONS) ? Outcome.ACKNOWLEDGED : Outcome.PENDING;
+        return addAttempt("cancel", OperatorRecord.CANCEL_EVENT, seconds, outcome, effective, List.of(), null, 2);
+    }
+
+    private HistoryBuilder addAttempt(
+            String requestId,
+            String action,
+            double seconds,
+            Outcome outcome,
+            List<String> effective,
+            List<String> refused,
+            JsonNode scope,
+            long revision) {
+        boolean hasEvent = outcome == Outcome.ACKNOWLEDGED || outcome == Outcome.PENDING;
+        return addRecord(
+                HistoryFile.OPERATOR,
+                new OperatorRecord(
+                        requestId,
+                        action,
+                        seconds,
+                        "E1",
+                        toMicros(seconds),
+                        toMicros(seconds + 1),
+                        outcome,
+                        effective,
+                        refused,
+                        List.of(),
+                        scope,
+                        hasEvent ? toMicros(HARD_END_SECONDS) : null,
+                        hasEvent ? revision : null,
+                        null,
+                        hasEvent ? toMicros(10) : null,
+                        hasEvent ? toMicros(EVENT_END_SECONDS) : null,
+                        null));
+    }
+
+    HistoryBuilder exemptDevice(double seconds, String deviceId, Outcome outcome) {
+        return addDeviceRequest(OperatorRecord.SET_EXEMPTION, seconds, deviceId, outcome, null);
+    }
+
+    HistoryBuilder moveDevice(double seconds, String deviceId, String region) {
+        return addDeviceRequest(OperatorRecord.MOVE_DEVICES, seconds, deviceId, Outcome.ACKNOWLEDGED, region);
+    }
+
+    private HistoryBuilder addDeviceRequest(
+            String action, double seconds, String deviceId, Outcome outcome, String destination) {
+        return addRecord(
+                HistoryFile.OPERATOR,
+                new OperatorRecord(
+                        action,
+                        action,
+                        seconds,
+                        null,
+                        toMicros(seconds),
+                        toMicros(seconds + 1),
+                        outcome,
+                        List.of(),
+                        List.of(),
+                        List.of(deviceId),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        destination));
+    }
+
+    HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {
+        return addRecord(
+                HistoryFile.ROUNDS,
+                new RoundRecord("E1", region, 1, revision, 1, 10, toMicros(seconds), List.of(addedIds), List.of()));
+    }
+
+    HistoryBuilder addFault(double seconds, String action, List<String> nodeIds, List<String> peerIds) {
+        return addRecord(
+                HistoryFile.SERVER_FAULTS,
+                new ServerFaultRecord(
+                        toMicros(seconds), toMicros(seconds), action, toServers(nodeIds), toServers(peerIds), null));
+    }
+
+    private static List<Server> toServers(List<String> nodeIds) {
+        return nodeIds.stream()
+                .map(id -> new Server(id, id.substring(0, id.indexOf('-'))))
+                .toList();
+    }
+
+    /** Adds a read of a version whose window is the first three minutes. {@code isRequested} means at {@code seconds}. */
+    HistoryBuilder readManifest(
+            double seconds,
+            boolean isRequested,
+            String eventId,
+            String region,
+            int version,
+            String hash,
+            String previousHash,
+            double kilowattHours) {
+        JsonNode manifest = JsonNodeFactory.instance
+                .objectNode()
+                .put("window_start", Instant.ofEpochSecond(START_SECONDS).toString())
+                .put("window_end", Instant.ofEpochSecond(START_SECONDS + 180).toString());
+        return addRecord(
+                HistoryFile.RESULTS,
+                new ResultRecord(
+                        isRequested ? toMicros(seconds) : null,
+                        toMicros(seconds + 1),
+                        eventId,
+                        region,
+                        version,
+                        hash,
+                        previousHash,
+                        kilowattHours,
+                        manifest));
+    }
+
+    HistoryBuilder addResultRow(String eventId, double shedWattHours, long actualWattHours, int readingCount) {
+        return addRecord(
+                HistoryFile.RESULT_ROWS,
+                new ResultRowRecord(eventId, "north", 1, "n1", shedWattHours, actualWattHours, readingCount));
+    }
+
+    HistoryBuilder acknowledgeReadings(double seconds, int firstInterval, int count, long wattHours) {
+        history.appendRow(
+                HistoryTables.ACKNOWLEDGED_READINGS,
+                new AcknowledgedReadingsRow(
+                        toMicros(seconds), "n1", START_SECONDS + 60L * firstInterval, 60, count, wattHours));
+        return this;
+    }
+
+    private <T> HistoryBuilder addRecord(HistoryFile<T> file, T record) {
+        history.appendRecord(file, record);
+        return this;
+    }
+
+    CheckReport checkHistory() {
+        return HistoryChecker.checkHistory(history);
+    }
+
+    /** Asserts that exactly these promises are violated, and that a sample of the first has {@code expectedText}. */
+    void assertViolates(String expectedText, Promise... expected) {
+        CheckReport report = checkHistory();
+        assertThat(report.promises())
+                .as(report.formatSummary())
+                .filteredOn(result -> result.violationCount() > 0)
+                .extracting(PromiseResult::promise)
+                .containsExactlyInAnyOrderElementsOf(Arrays.asList(expected));
+        assertThat(report.getResult(expected[0]).samples()).anyMatch(sample -> sample.contains(expectedText));
+    }
+
+    void assertLegal() {
+        CheckReport report = checkHistory();
+        assertThat(report.getViolationCount()).as(report.formatSummary()).isZero();
+    }
+
+    /** Asserts that no promise is violated, and that the history did test {@code promise}. */
+    void assertKeeps(Promise promise) {
+        assertLegal();
+        assertThat(checkHistory().getResult(promise).caseCount()).isPositive();
+    }
+}

@@ -1,0 +1,128 @@
+package io.gridshed.simulator.check;
+
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** The promises about readings and result versions. */
+class ResultPromisesTest {
+    @Nested
+    class ReadingCount {
+        @Test
+        void acceptsRowThatCountsEachReadingOnce() {
+            createMeteredHistory(200).addResultRow("E1", 10, 60, 3).assertKeeps(Promise.P7);
+        }
+
+        @Test
+        void acceptsRowWithoutReadingAcknowledgedAfterTheRequest() {
+            createMeteredHistory(301).addResultRow("E1", 10, 30, 2).assertKeeps(Promise.P7);
+        }
+
+        @Test
+        void acceptsRowWithoutImplausibleReading() {
+            new HistoryBuilder(400)
+                    .acknowledgeReadings(130, 0, 2, 30)
+                    .acknowledgeReadings(200, 2, 1, 10_000_000)
+                    .readManifest(300, true, "E1", "north", 1, "a", null, 0.01)
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertKeeps(Promise.P7);
+        }
+
+        @Test
+        void detectsLostReading() {
+            createMeteredHistory(200)
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertViolates("reading_count=2, but 3 were acknowledged", Promise.P7);
+        }
+
+        @Test
+        void detectsEnergyCountedTwice() {
+            createMeteredHistory(200).addResultRow("E1", 10, 90, 3).assertViolates("actual_wh=90", Promise.P7);
+        }
+
+        @Test
+        void detectsMoreReadingsThanIntervals() {
+            createMeteredHistory(200).addResultRow("E1", 10, 90, 4).assertViolates("reading_count=4", Promise.P7);
+        }
+
+        @Test
+        void detectsTwoRowsForOneDevice() {
+            createMeteredHistory(200)
+                    .addResultRow("E1", 5, 60, 3)
+                    .addResultRow("E1", 5, 60, 3)
+                    .assertViolates("two rows", Promise.P7);
+        }
+
+        @Test
+        void detectsIntervalCreditedToTwoEvents() {
+            createMeteredHistory(200)
+                    .addResultRow("E1", 10, 60, 3)
+                    .readManifest(300, true, "E2", "north", 1, "b", null, 0.01)
+                    .addResultRow("E2", 10, 60, 3)
+                    .assertViolates("counts too", Promise.P7);
+        }
+
+        /** The window's three readings total 60 Wh, and the last is acknowledged at {@code lastSeconds}. */
+        private static HistoryBuilder createMeteredHistory(int lastSeconds) {
+            return new HistoryBuilder(400)
+                    .acknowledgeReadings(5, -10, 10, 999)
+                    .acknowledgeReadings(130, 0, 2, 30)
+                    .acknowledgeReadings(lastSeconds, 2, 1, 30)
+                    .acknowledgeReadings(350, 3, 2, 999)
+                    .readManifest(300, true, "E1", "north", 1, "a", null, 0.01);
+        }
+    }
+
+    @Nested
+    class ResultVersions {
+        @Test
+        void acceptsRestatementAsNewVersion() {
+            createTwoVersions()
+                    .readManifest(200, false, "E1", null, 1, "a", null, 1)
+                    .readManifest(200, false, "E1", null, 2, "b", "a", 2)
+                    .assertKeeps(Promise.P8);
+        }
+
+        @Test
+        void detectsVersionThatChanged() {
+            createTwoVersions()
+                    .readManifest(200, false, "E1", null, 1, "a", null, 1.5)
+                    .readManifest(200, false, "E1", null, 2, "b", "a", 2)
+                    .assertViolates("version=1 of event_id=E1 at site=center changed", Promise.P8);
+        }
+
+        @Test
+        void detectsBrokenChain() {
+            createTwoVersions()
+                    .readManifest(200, true, "E1", null, 3, "c", "a", 2)
+                    .assertViolates("previous_manifest_hash=a", Promise.P8);
+        }
+
+        @Test
+        void detectsNewestVersionMissingFromListing() {
+            createTwoVersions()
+                    .readManifest(200, false, "E1", null, 1, "a", null, 1)
+                    .assertViolates("version=2 of event_id=E1 at site=center is missing", Promise.P8);
+        }
+
+        @Test
+        void detectsRequestThatReturnsOlderVersion() {
+            createTwoVersions()
+                    .readManifest(200, true, "E1", null, 1, "a", null, 1)
+                    .assertViolates("returned the older version=1", Promise.P8);
+        }
+
+        @Test
+        void detectsRowsThatDifferFromTheTotal() {
+            new HistoryBuilder(400)
+                    .readManifest(300, true, "E1", "north", 1, "a", null, 0.01)
+                    .addResultRow("E1", 11, 0, 0)
+                    .assertViolates("rows total shed_wh=11", Promise.P8);
+        }
+
+        private static HistoryBuilder createTwoVersions() {
+            return new HistoryBuilder(400)
+                    .readManifest(100, true, "E1", null, 1, "a", null, 1)
+                    .readManifest(150, true, "E1", null, 2, "b", "a", 2);
+        }
+    }
+}
