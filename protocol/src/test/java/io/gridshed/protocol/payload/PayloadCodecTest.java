@@ -1,0 +1,72 @@
+package io.gridshed.protocol.payload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.protocol.RandomMessages;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.wire.ByteReader;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.protocol.wire.MalformedMessageException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PayloadCodecTest {
+    @Property(seed = "1", tries = 500)
+    void decodesWhatItEncodesAndSurvivesCorruption(@ForAll long seed) {
+        var random = new RandomMessages(seed);
+        checkCodec(random, random.drawCommand(), PayloadWriter::writeCommand, PayloadReader::readCommand);
+        checkCodec(random, random.drawStatus(), PayloadWriter::writeDeviceStatus, PayloadReader::readDeviceStatus);
+        checkCodec(random, random.drawSyncRequest(), PayloadWriter::writeSyncRequest, PayloadReader::readSyncRequest);
+        checkCodec(random, random.drawSyncReply(), PayloadWriter::writeSyncReply, PayloadReader::readSyncReply);
+        checkCodec(random, random.drawUploadReply(), PayloadWriter::writeUploadReply, PayloadReader::readUploadReply);
+    }
+
+    @Property(seed = "2", tries = 100)
+    void neverTakesOneKindOfReplyForTheOther(@ForAll long seed) {
+        var random = new RandomMessages(seed);
+        byte[] syncReply = encodePayload(random.drawSyncReply(), PayloadWriter::writeSyncReply);
+        byte[] uploadReply = encodePayload(random.drawUploadReply(), PayloadWriter::writeUploadReply);
+
+        assertThatThrownBy(() -> PayloadReader.readUploadReply(new ByteReader().reset(syncReply)))
+                .isInstanceOf(MalformedMessageException.class);
+        assertThatThrownBy(() -> PayloadReader.readSyncReply(new ByteReader().reset(uploadReply)))
+                .isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Test
+    void refusesVarintOverSixtyFourBits() {
+        var reader = new ByteReader().reset(HexFormat.of().parseHex("ffffffffffffffffff02"));
+        assertThatThrownBy(reader::readVarint).hasMessageContaining("exceeds 64 bits");
+    }
+
+    private static <T> void checkCodec(
+            RandomMessages random, T message, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
+        byte[] encoded = encodePayload(message, writer);
+        assertThat(reader.apply(new ByteReader().reset(encoded))).isEqualTo(message);
+        assertThat(reader.apply(new ByteReader().reset(Arrays.copyOf(encoded, encoded.length + 3))))
+                .isEqualTo(message);
+        assertThatThrownBy(() -> reader.apply(new ByteReader().reset(encoded, 0, encoded.length - 1)))
+                .isInstanceOf(MalformedMessageException.class);
+        for (int attempt = 0; attempt < 20; attempt++) {
+            try {
+                T decoded = reader.apply(new ByteReader().reset(random.corruptBytes(encoded)));
+                assertThat(reader.apply(new ByteReader().reset(encodePayload(decoded, writer))))
+                        .isEqualTo(decoded);
+            } catch (MalformedMessageException e) {
+                assertThat(e).message().isNotBlank();
+            }
+        }
+    }
+
+    private static <T> byte[] encodePayload(T message, BiConsumer<ByteWriter, T> writer) {
+        var output = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+        writer.accept(output, message);
+        return output.toByteArray();
+    }
+}
