@@ -139,7 +139,7 @@ final class FaultTimeline {
     }
 
     /** Of the nodes with a blocked link inside the site, one suffices if it is at an end of every such link. */
-    private long countImpairedServers(String site) {
+    private int countImpairedServers(String site) {
         Set<Server> servers = serversBySite.get(site);
         List<Server> running = servers.stream()
                 .filter(server -> !stoppedServers.contains(server) && !skewedServers.contains(server))
