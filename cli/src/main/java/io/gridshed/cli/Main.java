@@ -10,6 +10,7 @@ import io.gridshed.cli.device.DeviceCommand;
 import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
+import io.gridshed.cli.fleet.FleetCommand;
 import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             ScenarioCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
+            FleetCommand.class,
             EventCommand.class,
             DeviceCommand.class,
             ExemptionCommand.class,

@@ -22,6 +22,8 @@ public interface Fleet extends Closeable {
      */
     FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener) throws InterruptedException;
 
+    FleetProgress getProgress();
+
     /** Starts random link outages, and the measurement of CPU time and scheduling lag. Call it at time 0. */
     void startTimeline();
 

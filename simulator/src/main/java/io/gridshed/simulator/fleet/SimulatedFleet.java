@@ -3,6 +3,7 @@ package io.gridshed.simulator.fleet;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
+import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.runtime.DeviceGroup;
@@ -42,10 +43,16 @@ public final class SimulatedFleet implements Fleet {
     private final FleetOptions options;
     private final List<DeviceGroup> groups;
     private final DeviceSelections selections;
+    private final @Nullable MqttConnector mqttConnector;
     private volatile SimulatorLoad startLoad = SimulatorLoad.measureNow(DatagramCounts.ZERO);
     private boolean isClosed;
 
-    private SimulatedFleet(FleetOptions options, BitSet shardDevices, List<DeviceGroup> groups) {
+    private SimulatedFleet(
+            FleetOptions options,
+            BitSet shardDevices,
+            List<DeviceGroup> groups,
+            @Nullable MqttConnector mqttConnector) {
+        this.mqttConnector = mqttConnector;
         this.options = options;
         this.groups = groups;
         selections = new DeviceSelections(options.population(), shardDevices, this::findCurtailedDevices);
@@ -63,12 +70,13 @@ public final class SimulatedFleet implements Fleet {
         var credentials = FleetCredentials.readFile(options.credentialsFile(), population, runningDevices::get);
         List<int[]> partitions =
                 partitionDevices(options, runningDevices.stream().toArray());
+        MqttConnector mqttConnector = createMqttConnector(options, runningDevices);
         writeInitialHistory(options, shardDevices, partitions.size());
 
         long intervalMillis = population.getDefinition().telemetry().intervalSeconds() * 1000L;
         long originMillis = ReferenceClock.getMicros() / 1000 / intervalMillis * intervalMillis;
-        var blueprint =
-                new FleetBlueprint(options, credentials, population.createApplianceModel(originMillis), originMillis);
+        var blueprint = new FleetBlueprint(
+                options, credentials, population.createApplianceModel(originMillis), originMillis, mqttConnector);
         List<DeviceGroup> groups = IntStream.range(0, partitions.size())
                 .parallel()
                 .mapToObj(number -> createGroup(blueprint, number, partitions.get(number)))
@@ -76,7 +84,7 @@ public final class SimulatedFleet implements Fleet {
         for (int number = 0; number < groups.size(); number++) {
             groups.get(number).getLoop().startThread("fleet-" + number, groups.get(number));
         }
-        return new SimulatedFleet(options, shardDevices, groups);
+        return new SimulatedFleet(options, shardDevices, groups, mqttConnector);
     }
 
     @Override
@@ -155,6 +163,7 @@ public final class SimulatedFleet implements Fleet {
         var terminations = groups.stream().map(group -> group.getLoop().stopThread());
         try (Closer closer = Closer.create()) {
             groups.forEach(closer::register);
+            closer.register(mqttConnector);
             joinResult(CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new)));
             options.history().appendRecord(HistoryFile.SIMULATOR, createSimulatorRecord());
         }
@@ -184,7 +193,8 @@ public final class SimulatedFleet implements Fleet {
                 options.population().getDefinition().behavior().timeFactor());
     }
 
-    private FleetProgress getProgress() {
+    @Override
+    public FleetProgress getProgress() {
         return queryGroups(DeviceGroup::getProgress).stream().reduce(new FleetProgress(0, 0, 0), FleetProgress::plus);
     }
 
@@ -220,6 +230,18 @@ public final class SimulatedFleet implements Fleet {
             Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw e;
         }
+    }
+
+    private static @Nullable MqttConnector createMqttConnector(FleetOptions options, BitSet runningDevices)
+            throws IOException {
+        int deviceCount = (int)
+                runningDevices.stream().filter(options.population()::usesMqtt).count();
+        if (deviceCount == 0) {
+            return null;
+        }
+        return new MqttConnector(
+                Objects.requireNonNull(options.certificateAuthorityFile(), "MQTT needs certificateAuthorityFile"),
+                deviceCount);
     }
 
     /** Cuts the devices into ranges of about equal size, between homes. */

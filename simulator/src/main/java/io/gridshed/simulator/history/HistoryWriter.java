@@ -17,22 +17,29 @@ import java.util.Map;
  */
 public final class HistoryWriter implements Closeable {
     private final Path directory;
+    private final boolean isDiscarding;
     private final String partSuffix;
     private final Map<HistoryFile<?>, OutputStream> streams = new HashMap<>();
 
-    private HistoryWriter(Path directory, String partSuffix) throws IOException {
-        this.directory = Files.createDirectories(directory);
+    private HistoryWriter(Path directory, String partSuffix, boolean isDiscarding) {
+        this.directory = directory;
+        this.isDiscarding = isDiscarding;
         this.partSuffix = partSuffix;
     }
 
     /** Opens the writer of the process that runs the timeline. */
     public static HistoryWriter create(Path directory) throws IOException {
-        return new HistoryWriter(directory, "");
+        return new HistoryWriter(Files.createDirectories(directory), "", false);
     }
 
     /** Opens the writer of one shard of a fleet. */
     public static HistoryWriter createForShard(Path directory, int shardNumber) throws IOException {
-        return new HistoryWriter(directory, "-shard" + shardNumber);
+        return new HistoryWriter(Files.createDirectories(directory), "-shard" + shardNumber, false);
+    }
+
+    /** Returns a writer that creates no files. */
+    public static HistoryWriter createDiscarding() {
+        return new HistoryWriter(Path.of(""), "", true);
     }
 
     /** Appends one line. An uncompressed file is flushed, so that it survives a crash of this process. */
@@ -41,7 +48,7 @@ public final class HistoryWriter implements Closeable {
         try {
             OutputStream stream = streams.get(file);
             if (stream == null) {
-                stream = HistoryStreams.createFile(path);
+                stream = createFile(path);
                 streams.put(file, stream);
             }
             stream.write(Mappers.JSON.writeValueAsBytes(record));
@@ -56,14 +63,12 @@ public final class HistoryWriter implements Closeable {
 
     /** Creates {@code devices.csv}, which exactly one part writes. The caller closes it. */
     public TableWriter<DeviceRow> createDeviceTable() throws IOException {
-        HistoryTable<DeviceRow> table = HistoryTables.DEVICES;
-        return new TableWriter<>(directory.resolve(table.getBaseName() + table.getExtension()), table);
+        return createTableWriter(HistoryTables.DEVICES, "");
     }
 
     /** Creates this part's file {@code fileNumber} of {@code table}. The caller closes it. */
     public <T> TableWriter<T> createTable(HistoryTable<T> table, int fileNumber) throws IOException {
-        return new TableWriter<>(
-                directory.resolve(table.getBaseName() + partSuffix + "-" + fileNumber + table.getExtension()), table);
+        return createTableWriter(table, partSuffix + "-" + fileNumber);
     }
 
     @Override
@@ -72,5 +77,14 @@ public final class HistoryWriter implements Closeable {
             streams.values().forEach(closer::register);
             streams.clear();
         }
+    }
+
+    private <T> TableWriter<T> createTableWriter(HistoryTable<T> table, String suffix) throws IOException {
+        Path file = directory.resolve(table.getBaseName() + suffix + table.getExtension());
+        return new TableWriter<>(file, table, createFile(file));
+    }
+
+    private OutputStream createFile(Path file) throws IOException {
+        return isDiscarding ? OutputStream.nullOutputStream() : HistoryStreams.createFile(file);
     }
 }

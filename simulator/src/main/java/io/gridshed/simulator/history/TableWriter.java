@@ -26,9 +26,8 @@ public final class TableWriter<T> implements Closeable {
     private List<T> batch = new ArrayList<>(BATCH_ROW_COUNT);
     private volatile @Nullable Exception failure;
 
-    TableWriter(Path file, HistoryTable<T> table) throws IOException {
+    TableWriter(Path file, HistoryTable<T> table, OutputStream output) {
         this.file = file;
-        OutputStream output = HistoryStreams.createFile(file);
         thread = Thread.ofPlatform()
                 .name("history-" + table.getBaseName())
                 .daemon()

@@ -18,6 +18,9 @@ public final class HomeLink {
     /** The router's uplink buffer, as the time that it takes to drain. */
     private static final long MAX_UPLINK_QUEUE_MICROS = 2_000_000;
 
+    private static final long MIN_RETRANSMISSION_TIMEOUT_MICROS = 200_000;
+    private static final int MAX_RETRANSMISSION_COUNT = 15;
+
     private final LinkClass linkClass;
     private final RandomStream random;
     private final float lossAfterDelivery;
@@ -72,6 +75,18 @@ public final class HomeLink {
     /** Returns a one-way delay. Delays are independent, so datagrams are reordered. */
     public long drawDelayMicros() {
         return (long) (1000 * linkClass.delayMillis().drawValue(random));
+    }
+
+    /** Returns the one-way delay of a TCP segment, with a doubling retransmission timeout for each loss. */
+    public long drawStreamDelayMicros() {
+        long delayMicros = drawDelayMicros();
+        long totalMicros = delayMicros;
+        boolean wasLoss = false;
+        for (int lossCount = 0; lossCount < MAX_RETRANSMISSION_COUNT && drawLoss(wasLoss); lossCount++) {
+            totalMicros += (MIN_RETRANSMISSION_TIMEOUT_MICROS + 2 * delayMicros) << lossCount;
+            wasLoss = true;
+        }
+        return totalMicros;
     }
 
     private boolean drawLoss(boolean wasLoss) {

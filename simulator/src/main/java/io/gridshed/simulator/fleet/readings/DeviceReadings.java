@@ -20,6 +20,7 @@ public final class DeviceReadings {
 
     private static final int CONFLICT_OFFSET_WATT_HOURS = 7;
     private static final int REBATCHED_CHUNK_LENGTH = 5;
+    private static final int MAX_CURTAILED_RUN_LENGTH = 10;
 
     private final ReadingContext context;
     private final String deviceId;
@@ -43,6 +44,7 @@ public final class DeviceReadings {
     // The consecutive acknowledged readings that have not been logged yet.
     private int runStart;
     private int runCount;
+    private boolean isRunCurtailed;
     private long runWattHours;
     private long runAcknowledgedMicros;
 
@@ -119,25 +121,17 @@ public final class DeviceReadings {
     /** Handles an acknowledgement, and returns how many readings it acknowledges for the first time. */
     public int removeReadings(long firstIntervalStartMillis, int readingCount, long nowMicros) {
         int start = context.toInterval(firstIntervalStartMillis);
-        long wattHours = 0;
         if (hasPendingHistory() && start == pendingHistoryStart && readingCount <= pendingHistoryEnd - start) {
             boolean isEncoded = start == encodedStart && readingCount == encodedCount;
-            wattHours = isEncoded ? encodedWattHours : sumHistory(start, start + readingCount);
+            long wattHours = isEncoded ? encodedWattHours : sumHistory(start, start + readingCount);
+            extendRun(start, readingCount, wattHours, false, nowMicros);
             pendingHistoryStart += readingCount;
         } else if (keptCount + readingCount <= metered.getCount() && start == metered.getInterval(keptCount)) {
-            for (int position = keptCount; position < keptCount + readingCount; position++) {
-                wattHours += metered.getEnergyWattHours(position);
-            }
-            if (context.keepsAcknowledgedReadings) {
-                keptCount += readingCount;
-            } else {
-                metered.removeRange(0, readingCount);
-            }
+            acknowledgeMetered(readingCount, nowMicros);
         } else {
             advanceResend(start + readingCount, nowMicros);
             return 0;
         }
-        extendRun(start, readingCount, wattHours, nowMicros);
         return readingCount;
     }
 
@@ -188,10 +182,30 @@ public final class DeviceReadings {
         }
     }
 
-    private void extendRun(int start, int readingCount, long wattHours, long nowMicros) {
-        if (runCount == 0 || start != runStart + runCount) {
+    private void acknowledgeMetered(int readingCount, long nowMicros) {
+        for (int position = keptCount; position < keptCount + readingCount; position++) {
+            int wattHours = metered.getEnergyWattHours(position);
+            // A server must not count an implausible reading, so the history does not list it.
+            if (wattHours != IMPLAUSIBLE_WATT_HOURS) {
+                extendRun(metered.getInterval(position), 1, wattHours, metered.isCurtailed(position), nowMicros);
+            }
+        }
+        if (context.keepsAcknowledgedReadings) {
+            keptCount += readingCount;
+        } else {
+            metered.removeRange(0, readingCount);
+        }
+    }
+
+    /** Curtailed intervals get short runs of their own, which mostly lie within an event's window. */
+    private void extendRun(int start, int readingCount, long wattHours, boolean isCurtailed, long nowMicros) {
+        if (runCount == 0
+                || start != runStart + runCount
+                || isCurtailed != isRunCurtailed
+                || (isCurtailed && runCount >= MAX_CURTAILED_RUN_LENGTH)) {
             logAcknowledgedReadings();
             runStart = start;
+            isRunCurtailed = isCurtailed;
         }
         runCount += readingCount;
         runWattHours += wattHours;

@@ -46,6 +46,10 @@ final class MeteredReadings {
         return (int) words[position * WORDS_PER_READING];
     }
 
+    boolean isCurtailed(int position) {
+        return getCurtailedSeconds(position) > 0;
+    }
+
     /** Returns the position of the first reading at or after {@code interval}, or the count. */
     int findPosition(int interval) {
         int position = 0;
@@ -57,12 +61,15 @@ final class MeteredReadings {
 
     /** Adds a reading to the context's builder; see {@link ReadingChunk.Builder#tryAdd}. */
     boolean tryEncode(int position, int energyOffsetWattHours, ReadingContext context) {
-        long status = words[position * WORDS_PER_READING + 1];
         return context.builder.tryAdd(
                 context.toStartMillis(getInterval(position)),
                 getEnergyWattHours(position) + energyOffsetWattHours,
-                (int) status & ((1 << SECONDS_BITS) - 1),
-                status >>> SECONDS_BITS,
+                getCurtailedSeconds(position),
+                words[position * WORDS_PER_READING + 1] >>> SECONDS_BITS,
                 words[position * WORDS_PER_READING + 2]);
+    }
+
+    private int getCurtailedSeconds(int position) {
+        return (int) words[position * WORDS_PER_READING + 1] & ((1 << SECONDS_BITS) - 1);
     }
 }

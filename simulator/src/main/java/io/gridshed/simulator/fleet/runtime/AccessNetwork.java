@@ -61,6 +61,14 @@ final class AccessNetwork {
         }
     }
 
+    /** Runs {@code delivery} at {@code dueMicros}, subject to holds and to the link being up. */
+    void scheduleDelivery(SimulatedDevice device, Direction direction, long dueMicros, Runnable delivery) {
+        var transit = new StreamMessage(device, delivery);
+        if (!offerToHolds(transit, direction)) {
+            loop.scheduleTask(dueMicros, transit);
+        }
+    }
+
     void clearMappings(SimulatedDevice device) {
         mappings.clearMappings(device.slot);
     }
@@ -121,6 +129,25 @@ final class AccessNetwork {
         abstract void deliverMessage();
 
         abstract Transit createCopy();
+    }
+
+    private final class StreamMessage extends Transit {
+        private final Runnable delivery;
+
+        StreamMessage(SimulatedDevice device, Runnable delivery) {
+            super(device);
+            this.delivery = delivery;
+        }
+
+        @Override
+        void deliverMessage() {
+            delivery.run();
+        }
+
+        @Override
+        Transit createCopy() {
+            return new StreamMessage(device, delivery);
+        }
     }
 
     private final class ToServer extends Transit {

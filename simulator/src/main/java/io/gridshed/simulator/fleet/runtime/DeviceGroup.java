@@ -214,6 +214,9 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                     DeviceClock.drawClock(seed, device, definition.clocks(), offsetClasses, blueprint.originMillis()),
                     link);
             devices[slot].readings.addHistory(historyCount);
+            if (blueprint.mqttConnector() != null && population.usesMqtt(device)) {
+                devices[slot].enableMqtt(blueprint.mqttConnector());
+            }
         }
         homeStartSlots.add(devices.length);
     }

@@ -9,9 +9,11 @@ import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.fleet.link.HomeLink;
+import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.step.DeviceStep.DisconnectMode;
 import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.LoggedCommand;
 import org.jspecify.annotations.Nullable;
 
 /** One device: runs the production agent on its hardware, and controls its power and its link. */
@@ -25,6 +27,8 @@ final class SimulatedDevice extends DeviceHardware {
     final HomeLink link;
     private final DeviceCredentials credentials;
     private @Nullable DeviceAgent agent;
+    private @Nullable MqttConnector mqttConnector;
+    private @Nullable MqttAdapter mqtt;
     private boolean hasBooted;
     private int powerCutCount;
     private boolean isDisconnected;
@@ -74,15 +78,31 @@ final class SimulatedDevice extends DeviceHardware {
         FromNode message = agent.decodeDatagram(array, 0, length);
         if (message instanceof FromNode.Push push) {
             recorder.logTransmitted(push.command().state(), 0);
-        } else if (message instanceof FromNode.SyncResponse response
-                && response.reply() instanceof SyncReply.Current reply
-                && !recorder.isRepeatedReply(reply.command().state())) {
-            long sentMillis = agent.findRequestSentMillis(response);
-            recorder.logTransmitted(
-                    reply.command().state(),
-                    sentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(sentMillis));
+        } else if (message instanceof FromNode.SyncResponse response) {
+            logReply(response.reply(), agent.findRequestSentMillis(response));
         }
         return message;
+    }
+
+    /** @param requestSentMillis device time, or {@link DeviceAgent#NOT_OUTSTANDING} */
+    void logReply(SyncReply reply, long requestSentMillis) {
+        if (reply instanceof SyncReply.Current current
+                && !recorder.isRepeatedReply(current.command().state())) {
+            recorder.logTransmitted(
+                    current.command().state(),
+                    requestSentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(requestSentMillis));
+        }
+    }
+
+    /** Returns the command to log as confirmed when a message that is sent now leaves the link, or null. */
+    @Nullable
+    LoggedCommand getCommandToConfirm(MessageKind kind) {
+        return kind.confirmsAppliedState() ? recorder.getCommandToConfirm() : null;
+    }
+
+    /** Makes the device use MQTT instead of UDP. Call it before the first boot. */
+    void enableMqtt(MqttConnector connector) {
+        mqttConnector = connector;
     }
 
     void receiveMessage(FromNode message) {
@@ -95,13 +115,7 @@ final class SimulatedDevice extends DeviceHardware {
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         if (isLinkUp) {
-            context.network()
-                    .sendDatagram(
-                            this,
-                            node,
-                            kind,
-                            datagram,
-                            kind.confirmsAppliedState() ? recorder.getCommandToConfirm() : null);
+            context.network().sendDatagram(this, node, kind, datagram, getCommandToConfirm(kind));
         }
     }
 
@@ -118,6 +132,9 @@ final class SimulatedDevice extends DeviceHardware {
             context.network().clearMappings(this);
             if (agent != null) {
                 agent.notifyLinkDown(getDeviceMillis());
+                if (mqtt != null) {
+                    mqtt.resetConnection();
+                }
                 finishAgentCall();
             }
         }
@@ -142,6 +159,9 @@ final class SimulatedDevice extends DeviceHardware {
     void rebootDevice(DisconnectMode mode, long downtimeMicros) {
         wakeUp();
         agent = null;
+        if (mqtt != null) {
+            mqtt.closeConnection();
+        }
         endCurtailment(getDeviceMillis());
         recorder.logEvent(DeviceLogKind.REBOOTED);
         if (mode == DisconnectMode.RESET) {
@@ -186,11 +206,12 @@ final class SimulatedDevice extends DeviceHardware {
     private DeviceAgent createAgent() {
         hasBooted = true;
         agent = new DeviceAgent(context.agents(), credentials, slot, this, getDeviceMillis());
+        mqtt = mqttConnector == null ? null : new MqttAdapter(this, mqttConnector, agent);
         return agent;
     }
 
     /** Keeps the truth current, turns a resident's override into an opt-out, and schedules the next wake-up. */
-    private void finishAgentCall() {
+    void finishAgentCall() {
         long deadlineTick = DeadlineWheel.NO_DEADLINE;
         if (meter.wasEverCurtailed()) {
             advanceAppliance();

@@ -4,9 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -15,11 +15,11 @@ import org.HdrHistogram.Histogram;
  * <p>It never waits on a socket. A sender therefore pays for no wake-up, and the work of a tick is one batch.
  */
 public final class EventLoop {
-    private static final int MAX_QUEUED_CALL_COUNT = 1024;
+    private static final int MAX_QUEUED_CALL_COUNT = 65_536;
     /** While timers are behind, input is still polled this often, so that socket buffers do not overflow. */
     private static final long MAX_POLL_INTERVAL_MICROS = 2000;
 
-    private final BlockingQueue<Runnable> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
+    private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Histogram lagMicros = new Histogram(2);
     private final TaskWheel tasks;
@@ -39,6 +39,20 @@ public final class EventLoop {
         void flushOutput();
     }
 
+    private record Call<T>(Supplier<T> supplier, CompletableFuture<T> result, boolean isAwaited) {
+        /** An exception fails the call. If no caller awaits the result, it also fails the loop. */
+        void run() {
+            try {
+                result.complete(supplier.get());
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+                if (!isAwaited) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     public EventLoop() {
         tasks = new TaskWheel(nextTick);
     }
@@ -53,26 +67,24 @@ public final class EventLoop {
             } catch (RuntimeException | Error e) {
                 termination.completeExceptionally(e);
             }
+            failQueuedCalls();
         });
     }
 
     /** Runs {@code call} on the loop. The result fails if the call or the loop does. Thread-safe. */
-    public <T> CompletableFuture<T> submitCall(Callable<T> call) {
+    public <T> CompletableFuture<T> submitCall(Supplier<T> call) {
         var result = new CompletableFuture<T>();
-        if (!termination.isDone()) {
-            Uninterruptibles.putUninterruptibly(calls, () -> {
-                try {
-                    result.complete(call.call());
-                } catch (Exception e) {
-                    result.completeExceptionally(e);
-                }
-            });
-        }
-        return result.applyToEither(
-                termination.thenApply(_ -> {
-                    throw new IllegalStateException("The fleet is closed");
-                }),
-                value -> value);
+        enqueueCall(new Call<>(call, result, true));
+        return result;
+    }
+
+    /** Runs {@code action} on the loop, unless the loop has ended. Blocks while the queue is full. Thread-safe. */
+    public void submitAction(Runnable action) {
+        Supplier<Boolean> call = () -> {
+            action.run();
+            return true;
+        };
+        enqueueCall(new Call<>(call, new CompletableFuture<>(), false));
     }
 
     /** Ends the thread. The result fails if the loop had failed. Thread-safe. */
@@ -126,8 +138,25 @@ public final class EventLoop {
         return copy;
     }
 
+    private void enqueueCall(Call<?> call) {
+        Uninterruptibles.putUninterruptibly(calls, call);
+        if (termination.isDone()) {
+            failQueuedCalls();
+        }
+    }
+
+    private void failQueuedCalls() {
+        for (Call<?> call = calls.poll(); call != null; call = calls.poll()) {
+            call.result()
+                    .completeExceptionally(
+                            termination.isCompletedExceptionally()
+                                    ? new IllegalStateException("An event loop failed", termination.exceptionNow())
+                                    : new IllegalStateException("The fleet is closed"));
+        }
+    }
+
     private void runIteration(Worker worker) {
-        for (Runnable call = calls.poll(); call != null; call = calls.poll()) {
+        for (Call<?> call = calls.poll(); call != null; call = calls.poll()) {
             updateTime();
             call.run();
         }

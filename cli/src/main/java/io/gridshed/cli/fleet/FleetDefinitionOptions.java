@@ -1,0 +1,84 @@
+package io.gridshed.cli.fleet;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.ScenarioFiles;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which fleet to run, as a picocli mixin. Every shard of one fleet needs the same values. */
+final class FleetDefinitionOptions {
+    private static final int DEFAULT_DEVICE_COUNT = 20_000;
+    private static final int DEFAULT_FEEDERS_PER_REGION = 10;
+    private static final Map<String, Double> DEFAULT_TYPE_FRACTIONS =
+            Map.of("thermostat", 0.59, "water_heater", 0.3, "battery", 0.01, "ev_charger", 0.1);
+
+    @Option(
+            names = "--scenario",
+            paramLabel = "FILE",
+            description = "Take the fleet, links and clocks from this file (default: physical appliances on ideal"
+                    + " links, in equal shares of the cluster's regions).")
+    private @Nullable Path scenarioFile;
+
+    @Option(
+            names = "--device-count",
+            paramLabel = "N",
+            description = "The devices of all shards (default: the scenario's, or " + DEFAULT_DEVICE_COUNT + ").")
+    private @Nullable Integer deviceCount;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
+    private @Nullable Long seed;
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Replaces any scenario key, for example fleet.mqtt_fraction=0.1.")
+    private Map<String, String> valuesByKey = new LinkedHashMap<>();
+
+    /** Reads the scenario, and checks that its devices fit the cluster. */
+    Scenario readScenario(ClusterConfig config) {
+        var overrides = new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey);
+        Scenario scenario = scenarioFile == null
+                ? ScenarioFiles.resolveScenario(createDefaultDocument(config), overrides)
+                        .scenario()
+                : ScenarioFiles.readScenario(scenarioFile, overrides).scenario();
+        if (!config.getRegionNames().containsAll(scenario.getRegions())) {
+            throw new InvalidInputException("fleet.region_fractions names %s, but the cluster has the regions %s"
+                    .formatted(scenario.getRegions(), config.getRegionNames()));
+        }
+        if (scenario.telemetry().intervalSeconds() != config.readingIntervalS()) {
+            throw new InvalidInputException(
+                    "telemetry.interval_s=%d differs from the cluster's reading_interval_s; add --set telemetry.interval_s=%d"
+                            .formatted(scenario.telemetry().intervalSeconds(), config.readingIntervalS()));
+        }
+        return scenario;
+    }
+
+    private ObjectNode createDefaultDocument(ClusterConfig config) {
+        int regionCount = config.getRegionNames().size();
+        ObjectNode document = Mappers.JSON
+                .createObjectNode()
+                .put("name", "fleet")
+                .put("duration_s", 1)
+                .put("seed", 1)
+                .put("device_count", requireNonNullElse(deviceCount, DEFAULT_DEVICE_COUNT))
+                .put("feeder_count", DEFAULT_FEEDERS_PER_REGION * regionCount);
+        document.putObject("telemetry")
+                .put("interval_s", config.readingIntervalS())
+                .put("history_h", 1);
+        config.getRegionNames()
+                .forEach(
+                        region -> document.withObject("/fleet/region_fractions").put(region, 1.0 / regionCount));
+        DEFAULT_TYPE_FRACTIONS.forEach((type, fraction) ->
+                document.withObject("/fleet/device_types/" + type).put("fraction", fraction));
+        return document;
+    }
+}

@@ -1,0 +1,83 @@
+package io.gridshed.simulator.fleet.mqtt;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.mqtt.MqttBinding;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/** Opens the MQTT connections of one process, on its own I/O threads. Thread-safe. */
+public final class MqttConnector implements Closeable {
+    private static final int CONNECTIONS_PER_THREAD = 4000;
+    private static final int RESERVED_FILE_COUNT = 1000;
+
+    private final EventLoopGroup threads;
+    private final SslContext tlsContext;
+
+    /** @param authorityFile the certificate of the only CA that devices trust, in PEM */
+    public MqttConnector(Path authorityFile, int deviceCount) throws IOException {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && deviceCount > system.getMaxFileDescriptorCount() - RESERVED_FILE_COUNT) {
+            throw new InvalidInputException(
+                    "%d MQTT devices need more than the limit of %d open files; lower mqtt_fraction or use more shards"
+                            .formatted(deviceCount, system.getMaxFileDescriptorCount()));
+        }
+        tlsContext = SslContextBuilder.forClient()
+                .trustManager(authorityFile.toFile())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build();
+        threads = new MultiThreadIoEventLoopGroup(
+                Math.ceilDiv(deviceCount, CONNECTIONS_PER_THREAD),
+                new DefaultThreadFactory("fleet-mqtt", /* daemon= */ true),
+                NioIoHandler.newFactory());
+    }
+
+    /** Connects, logs in and subscribes in the background. */
+    public MqttSession openSession(
+            NodeAddress node, DeviceCredentials credentials, String topicFilter, MqttSession.Listener listener) {
+        ChannelFuture connection = new Bootstrap()
+                .group(threads)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        tlsContext.newHandler(channel.alloc(), node.host(), node.mqttPort()),
+                                        new MqttDecoder(2 * MqttBinding.MAX_PAYLOAD_LENGTH),
+                                        MqttEncoder.INSTANCE,
+                                        new SessionHandler(credentials, topicFilter, listener));
+                    }
+                })
+                .connect(node.host(), node.mqttPort())
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        var _ = connection.channel().closeFuture().addListener(_ -> listener.onClosed());
+        return new MqttSession(connection.channel());
+    }
+
+    @Override
+    public void close() {
+        var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
