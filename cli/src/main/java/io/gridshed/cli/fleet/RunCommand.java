@@ -86,7 +86,7 @@ final class RunCommand implements Callable<Integer> {
             Thread caller = Thread.currentThread();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 caller.interrupt();
-                Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
+                var _ = Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
             }));
             return runFleet(fleet);
         } finally {

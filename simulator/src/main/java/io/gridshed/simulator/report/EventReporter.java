@@ -3,10 +3,14 @@ package io.gridshed.simulator.report;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.RecordedDevices;
+import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.TruthRecord;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +27,7 @@ final class EventReporter {
     private static final long MICROS_PER_MINUTE = SECONDS_PER_MINUTE * MICROS_PER_SECOND;
 
     private final RunRecord run;
+    private final int applianceMinuteSeconds;
     private final List<TruthRecord> truth;
     private final List<EventStatusRecord> statuses;
     private final List<ResultRecord> results;
@@ -30,6 +35,10 @@ final class EventReporter {
 
     EventReporter(HistoryReader history, RunRecord run, RecordedDevices devices) {
         this.run = run;
+        double timeFactor = history.readRecords(HistoryFile.SIMULATOR).stream()
+                .mapToDouble(SimulatorRecord::timeFactor)
+                .reduce(1, Math::max);
+        applianceMinuteSeconds = (int) Math.ceil(SECONDS_PER_MINUTE / timeFactor);
         truth = history.readRecords(HistoryFile.TRUTH);
         statuses = history.readRecords(HistoryFile.EVENT_STATUS);
         results = history.readRecords(HistoryFile.RESULTS);
@@ -49,10 +58,13 @@ final class EventReporter {
                 .filter(result -> result.eventId().equals(eventId))
                 .toList();
         long intervalMicros = run.intervalSeconds() * MICROS_PER_SECOND;
-        double trueWattHours = sumTrueWattHours(
-                eventId,
+        var shed = new TrueShed(truth.stream()
+                .filter(record -> record.eventId().equals(eventId))
+                .toList());
+        double trueWattHours = shed.sumWattHours(
                 Math.floorDiv(schedule.startMicros(), intervalMicros) * run.intervalSeconds(),
-                Math.ceilDiv(schedule.endMicros(), intervalMicros) * run.intervalSeconds());
+                region -> Math.ceilDiv(findEndMicros(region, requests, schedule, eventResults), intervalMicros)
+                        * run.intervalSeconds());
         RoaringBitmap commanded = devices.getCommandedDevices();
         RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
         return new Report.Event(
@@ -63,10 +75,29 @@ final class EventReporter {
                 commanded.getCardinality(),
                 eventResults.isEmpty() ? null : RoaringBitmap.andNotCardinality(commanded, withRow),
                 devices.countDevicesByStartCount(),
-                buildMinutes(eventId, schedule));
+                shed.findLargestFallMegawatts(
+                        schedule.endMicros() / MICROS_PER_SECOND,
+                        runEndMicros / MICROS_PER_SECOND,
+                        applianceMinuteSeconds),
+                buildMinutes(eventId, schedule, shed));
     }
 
-    private List<Report.Minute> buildMinutes(String eventId, EventSchedule schedule) {
+    /** A region that the first cancel did not reach went on curtailing, for a time that only its result records. */
+    private static long findEndMicros(
+            String region, List<OperatorRequest> requests, EventSchedule schedule, List<ResultRecord> results) {
+        boolean missedCancel = requests.stream()
+                .filter(request -> request.hasAction(OperatorRecord.CANCEL_EVENT))
+                .limit(1)
+                .anyMatch(cancel -> !cancel.answer().effectiveRegions().contains(region));
+        return results.stream()
+                .filter(result -> missedCancel && region.equals(result.region()))
+                .flatMap(result -> result.manifest().findValuesAsText("window_end").stream())
+                .mapToLong(text -> ReferenceClock.toMicros(Instant.parse(text)))
+                .max()
+                .orElse(schedule.endMicros());
+    }
+
+    private List<Report.Minute> buildMinutes(String eventId, EventSchedule schedule, TrueShed shed) {
         List<Report.Minute> minutes = new ArrayList<>();
         // An event that starts "now" does so a few milliseconds after its step, so compare whole seconds.
         long firstMinute = Math.ceilDiv(toRunSeconds(schedule.startMicros()), SECONDS_PER_MINUTE);
@@ -74,7 +105,6 @@ final class EventReporter {
         for (long minute = firstMinute; minute < endMinute; minute++) {
             long fromMicros = run.startMicros() + minute * MICROS_PER_MINUTE;
             long fromSeconds = Math.round((double) fromMicros / MICROS_PER_SECOND);
-            double wattHours = sumTrueWattHours(eventId, fromSeconds, fromSeconds + SECONDS_PER_MINUTE);
             OptionalDouble reported = statuses.stream()
                     .filter(status -> status.eventId().equals(eventId)
                             && Math.floorDiv(status.timeMicros() - fromMicros, MICROS_PER_MINUTE) == 0)
@@ -83,7 +113,7 @@ final class EventReporter {
             minutes.add(new Report.Minute(
                     minute * SECONDS_PER_MINUTE,
                     schedule.computeMeanTargetMegawatts(fromMicros, fromMicros + MICROS_PER_MINUTE),
-                    wattHours * 60 / 1e6,
+                    shed.computeMeanMegawatts(fromSeconds, SECONDS_PER_MINUTE),
                     reported.isPresent() ? reported.getAsDouble() : null));
         }
         return minutes;
@@ -91,19 +121,6 @@ final class EventReporter {
 
     private long toRunSeconds(long micros) {
         return Math.round((double) (micros - run.startMicros()) / MICROS_PER_SECOND);
-    }
-
-    private double sumTrueWattHours(String eventId, long fromSeconds, long toSeconds) {
-        double sum = 0;
-        for (TruthRecord record : truth) {
-            if (record.eventId().equals(eventId)) {
-                long end = Math.min(record.shedWattHours().length, toSeconds - record.startSeconds());
-                for (long index = Math.max(0, fromSeconds - record.startSeconds()); index < end; index++) {
-                    sum += record.shedWattHours()[(int) index];
-                }
-            }
-        }
-        return sum;
     }
 
     /** Returns the total of the center's newest version, or else the sum of each region's newest. */

@@ -23,7 +23,7 @@ record EventSchedule(long startMicros, long endMicros, NavigableMap<Long, Double
         for (OperatorRequest request : requests) {
             OperatorRecord answer = request.answer();
             if (request.hasAction(OperatorRecord.CANCEL_EVENT)) {
-                endMicros = Math.min(endMicros, requireNonNullElse(answer.endMicros(), request.getSentMicros()));
+                endMicros = Math.min(endMicros, request.getSentMicros());
                 break;
             }
             startMicros = requireNonNullElse(answer.startMicros(), startMicros);

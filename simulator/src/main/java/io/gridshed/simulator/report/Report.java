@@ -62,6 +62,7 @@ public record Report(
      * @param commandedCount the devices that a round added or that applied a curtailment
      * @param commandedWithoutResultRowCount null if no result was read
      * @param deviceCountByStartCount how many appliances started curtailment once, twice, and so on
+     * @param largestRestoreStepMegawatts the largest rise in load between two appliance minutes after the end
      */
     @JsonInclude(JsonInclude.Include.ALWAYS)
     public record Event(
@@ -72,6 +73,10 @@ public record Report(
             int commandedCount,
             @Nullable Integer commandedWithoutResultRowCount,
             Map<Integer, Integer> deviceCountByStartCount,
+
+            @JsonProperty("largest_restore_step_mw") @Nullable
+            Double largestRestoreStepMegawatts,
+
             List<Minute> minutes) {}
 
     /** Means over one minute of the timeline that lies wholly between the event's start and its end or cancel. */

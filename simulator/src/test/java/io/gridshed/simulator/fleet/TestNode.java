@@ -32,6 +32,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -81,7 +82,7 @@ final class TestNode implements AutoCloseable {
     }
 
     /** Returns watt-hours by interval start. */
-    synchronized TreeMap<Long, Integer> getReadings(int device) {
+    synchronized NavigableMap<Long, Integer> getReadings(int device) {
         return new TreeMap<>(readings.getOrDefault(device, Map.of()));
     }
 

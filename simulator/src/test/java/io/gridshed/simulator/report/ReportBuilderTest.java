@@ -31,6 +31,7 @@ import io.gridshed.simulator.history.TableWriter;
 import io.gridshed.simulator.history.TruthRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,28 @@ class ReportBuilderTest {
         assertThat(event.resultsLatencySeconds()).isEqualTo(7);
         assertThat(event.commandedWithoutResultRowCount()).isEqualTo(2);
         assertThat(event.deviceCountByStartCount()).isEqualTo(Map.of(1, 1, 2, 1));
+    }
+
+    @Test
+    void extendsTheWindowOfARegionThatMissedTheCancel() throws IOException {
+        addRequest("a", "submit_event", 40, "acknowledged", "");
+        addRequest("b", "cancel_event", 100, "pending", "effective_regions: [north]");
+        double[] wattHours = new double[250];
+        Arrays.fill(wattHours, 1000);
+        JsonNode manifest = Mappers.JSON
+                .createObjectNode()
+                .put("window_end", Instant.ofEpochSecond(START_SECONDS + 220).toString());
+        for (String region : List.of("north", "east")) {
+            history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", region, START_SECONDS, wattHours));
+            history.appendRecord(
+                    HistoryFile.RESULTS, new ResultRecord(null, 1, "E1", region, 1, "h", null, 5, manifest));
+        }
+
+        Report.Event event = buildReport().events().getFirst();
+
+        assertThat(event.trueShedKilowattHours()).isCloseTo(60 + 180, within(1e-9));
+        assertThat(event.verifiedShedKilowattHours()).isEqualTo(10);
+        assertThat(event.largestRestoreStepMegawatts()).isCloseTo(3.6, within(1e-9));
     }
 
     @Test
