@@ -39,6 +39,9 @@ final class RunSummary {
                         100 * (verified / event.trueShedKilowattHours() - 1));
             }
         }
+        if (result.check().getViolationCount() > 0) {
+            output.print(result.check().formatSummary());
+        }
         result.violations().forEach(violation -> output.println("VIOLATION: " + violation));
         output.printf(Locale.ROOT, "history      %,d violations%n", report.violationCount());
         return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;

@@ -6,6 +6,8 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.simulator.check.CheckReport;
+import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.fault.ServerStepRunner;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
@@ -37,7 +39,7 @@ public final class ScenarioRunner {
     private static final double PROGRESS_LINES_PER_SECOND = 0.2;
 
     /** @param violations one description per unexpected response or crashed node */
-    public record RunResult(Report report, List<String> violations) {}
+    public record RunResult(Report report, CheckReport check, List<String> violations) {}
 
     private final Scenario scenario;
     private final Population population;
@@ -71,11 +73,13 @@ public final class ScenarioRunner {
         List<String> violations = recordHistory();
         progressListener.accept("Checking the history");
         var history = new HistoryReader(outputDirectory);
-        Report report = ReportBuilder.buildReport(history, violations.size());
+        CheckReport check = HistoryChecker.checkHistory(history, throttleProgress());
+        Files.writeString(outputDirectory.resolve("check.txt"), check.formatSummary());
+        Report report = ReportBuilder.buildReport(history, check.getViolationCount() + violations.size());
         Mappers.JSON
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(outputDirectory.resolve("report.json").toFile(), report);
-        return new RunResult(report, violations);
+        return new RunResult(report, check, violations);
     }
 
     /** Starts the scenario's devices again after {@link #runScenario}, with no timeline. */
