@@ -2,6 +2,7 @@ package io.gridshed.core.device;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -18,6 +19,7 @@ public final class DeviceIdTable {
     public static final int NOT_FOUND = -1;
     public static final int MAX_ID_BYTES = 64;
 
+    private static final int INDEX_MASK = (1 << 27) - 1;
     private static final int PAGE_SHIFT = 16;
     private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
@@ -27,7 +29,10 @@ public final class DeviceIdTable {
     private int nextAddress;
     private final IntColumn addresses = new IntColumn();
 
-    /** Open addressing with linear probing; a slot holds index + 1, or 0 if it is empty. */
+    /**
+     * Open addressing with linear probing. A slot is 0, or holds index + 1 under the top bits of the identifier's hash,
+     * which save two cache misses on most collisions.
+     */
     private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
 
     private volatile int count;
@@ -51,9 +56,11 @@ public final class DeviceIdTable {
     public int findIndex(byte[] bytes, int offset, int length) {
         AtomicIntegerArray currentSlots = slots;
         int mask = currentSlots.length() - 1;
-        for (int slot = computeHash(bytes, offset, length) & mask; ; slot = (slot + 1) & mask) {
-            int index = currentSlots.getAcquire(slot) - 1;
-            if (index == NOT_FOUND || hasBytes(index, bytes, offset, length)) {
+        int hash = computeHash(bytes, offset, length);
+        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+            int content = currentSlots.getAcquire(slot);
+            int index = (content & INDEX_MASK) - 1;
+            if (content == 0 || (((content ^ hash) & ~INDEX_MASK) == 0 && hasBytes(index, bytes, offset, length))) {
                 return index;
             }
         }
@@ -81,12 +88,13 @@ public final class DeviceIdTable {
             return index;
         }
         index = count;
+        checkState(index < INDEX_MASK, "The table is full at count=%s", index);
         if (index >= slots.length() / 2) {
             growSlots();
         }
         addresses.setValue(index, storeBytes(bytes));
         count = index + 1;
-        insertIndex(slots, index, bytes);
+        insertIndex(slots, index, computeHash(bytes, 0, bytes.length));
         return index;
     }
 
@@ -109,8 +117,14 @@ public final class DeviceIdTable {
 
     private void growSlots() {
         var newSlots = new AtomicIntegerArray(slots.length() * 2);
-        for (int index = 0; index < count; index++) {
-            insertIndex(newSlots, index, getIdBytes(index));
+        // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
+        int[] hashes = new int[count];
+        for (int index = 0; index < hashes.length; index++) {
+            byte[] bytes = getIdBytes(index);
+            hashes[index] = computeHash(bytes, 0, bytes.length);
+        }
+        for (int index = 0; index < hashes.length; index++) {
+            insertIndex(newSlots, index, hashes[index]);
         }
         slots = newSlots;
     }
@@ -122,13 +136,13 @@ public final class DeviceIdTable {
         return Arrays.equals(page, start + 1, start + 1 + page[start], bytes, offset, offset + length);
     }
 
-    private static void insertIndex(AtomicIntegerArray slots, int index, byte[] bytes) {
+    private static void insertIndex(AtomicIntegerArray slots, int index, int hash) {
         int mask = slots.length() - 1;
-        int slot = computeHash(bytes, 0, bytes.length) & mask;
+        int slot = hash & mask;
         while (slots.getPlain(slot) != 0) {
             slot = (slot + 1) & mask;
         }
-        slots.setRelease(slot, index + 1);
+        slots.setRelease(slot, (hash & ~INDEX_MASK) | (index + 1));
     }
 
     private static int computeHash(byte[] bytes, int offset, int length) {

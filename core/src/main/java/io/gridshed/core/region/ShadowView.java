@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
@@ -9,6 +10,7 @@ import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.SequenceNumber;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -28,19 +30,9 @@ final class ShadowView implements ShadowTable {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // A shadow that was replaced never returns, so identity detects any change.
     public DesiredState getDesiredState(int deviceIndex) {
         RegionData currentData = data.get();
-        // The writer releases a device before it changes the type or comfort limit. Columns read between two reads of
-        // the same shadow therefore belong to that shadow.
-        while (true) {
-            Shadow shadow = currentData.shadows.getShadow(deviceIndex);
-            int deviceType = currentData.devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
-            int comfortLimit = currentData.devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
-            if (currentData.shadows.getShadow(deviceIndex) == shadow) {
-                return deriveState(shadow, deviceIndex, DeviceType.ALL.get(deviceType), comfortLimit);
-            }
-        }
+        return readState(currentData.shadows::getShadow, currentData.devices, deviceIndex);
     }
 
     @Override
@@ -61,6 +53,22 @@ final class ShadowView implements ShadowTable {
     @Override
     public boolean isCurtailment(int deviceIndex) {
         return getShadow(deviceIndex).getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE;
+    }
+
+    /**
+     * The writer releases a device before it changes the type or comfort limit. Columns read between two reads of the
+     * same shadow therefore belong to that shadow.
+     */
+    @SuppressWarnings("ReferenceEquality") // A shadow that was replaced never returns, so identity detects any change.
+    static DesiredState readState(IntFunction<Shadow> shadows, DeviceTable devices, int deviceIndex) {
+        while (true) {
+            Shadow shadow = shadows.apply(deviceIndex);
+            int deviceType = devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
+            int comfortLimit = devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
+            if (shadows.apply(deviceIndex) == shadow) {
+                return deriveState(shadow, deviceIndex, DeviceType.ALL.get(deviceType), comfortLimit);
+            }
+        }
     }
 
     /** @throws IllegalArgumentException if a value of {@code settings} is out of range */

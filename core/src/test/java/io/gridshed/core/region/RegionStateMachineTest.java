@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
@@ -139,6 +142,35 @@ class RegionStateMachineTest {
             previous = current;
         }
         writer.join();
+    }
+
+    @Test
+    void retriesReadThatOverlapsUpdateOfDevice() {
+        var devices = new DeviceTable();
+        var shadows = new ShadowStore();
+        shadows.setShadow(
+                0,
+                new EntryContext(1, 1, 0)
+                        .createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
+                        .build());
+
+        DesiredState state = ShadowView.readState(
+                deviceIndex -> {
+                    Shadow shadow = shadows.getShadow(deviceIndex);
+                    if (shadow.getIndex() == 1) {
+                        shadows.setShadow(
+                                0,
+                                new EntryContext(1, 2, 0)
+                                        .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
+                                        .build());
+                        devices.setRecord(0, createDevice(1).build());
+                    }
+                    return shadow;
+                },
+                devices,
+                0);
+
+        assertThat(state).isEqualTo(DesiredState.createIdle(new SequenceNumber(1, 2)));
     }
 
     private static void checkDevice(RegionFixture region, int deviceIndex) {
