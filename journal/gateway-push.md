@@ -43,3 +43,25 @@ one machine, those datagrams cost more than 0.24 s. All three modes stay, as `pu
   it fires. A confirmation from the other node's digest thus cancels a retransmission with no further code.
 - **A confirmed index counts only if it has the epoch of the device's state and is not above it.** Otherwise
   a device that arrives from a region with a longer log would never get a push.
+
+## Retry budget
+
+The first run on real processes (1M devices in one region, 340,586 commanded) met a machine with a load average near
+100 from other work. The simulator fell seconds behind, so confirmations were late but not lost. Every timer expired: one
+simulator thread logged about 124,000 transmissions for 28,000 applied commands, and the later steps never completed.
+We had assumed that the pace per node was enough to protect the path. It is not, since the pace is set for the best case.
+
+Retransmissions and delayed standby pushes now need a token. The first confirmation of a command earns one, tokens decay
+in about a second, and a fixed rate of 2.5% of the pace keeps retries going when nothing is confirmed. Measured on the
+simulated network above with 3,000 devices and a pace of 3,000 per second, which scales the default to that size:
+
+| Case | Without: p95, p99, ms | Pushes per command | With: p95, p99, ms | Pushes per command |
+|---|---|---|---|---|
+| Normal | 630, 830 | 1.20 | 630, 830 | 1.20 |
+| One node stops | 990, 1,270 | 1.18 | 990, 1,270 | 1.18 |
+| A third of the devices has just gone offline (times of the others) | 630, 850 | 5.46 | 630, 1,140 | 2.18 |
+| Every datagram suddenly takes 1 s longer | 2,720, 3,020 | 7.35 | 4,260, 4,500 | 2.37 |
+
+It costs nothing in the first two cases. In the last it cuts the load to a third and delays the recovery of real losses
+by 1.5 s. That row overstates the cost, because the simulated delay does not grow with the load as a real queue does.
+We have not repeated the overloaded run on real processes.

@@ -50,6 +50,18 @@ class PushTest {
     }
 
     @Test
+    void limitsRetransmissionsWhileCongestionDelaysAllConfirmations() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 400));
+        cell.addedDelayMillis = 1500;
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(10_000);
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+        assertThat(findPushes(cell)).hasSizeLessThan(DEVICE_COUNT * 5 / 2);
+    }
+
+    @Test
     void stopsRetransmittingToUnreachableDevice() {
         var cell = SimulatedCell.connectDevices(1, Map.of());
         cell.lossProbability = 1;

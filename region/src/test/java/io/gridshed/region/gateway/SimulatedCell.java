@@ -73,6 +73,7 @@ final class SimulatedCell {
     final Map<Integer, Integer> devicePorts = new HashMap<>();
 
     double lossProbability;
+    int addedDelayMillis;
     int barrierLatencyMillis = 10;
 
     private final GatewaySettings settings;
@@ -160,7 +161,8 @@ final class SimulatedCell {
         int copyCount = random.nextDouble() < lossProbability ? 0 : random.nextDouble() < 0.02 ? 2 : 1;
         for (int copy = 0; copy < copyCount; copy++) {
             clock.scheduleTask(
-                    Math.round(MEDIAN_DELAY_MILLIS * Math.exp(DELAY_SIGMA * random.nextGaussian())), delivery);
+                    addedDelayMillis + Math.round(MEDIAN_DELAY_MILLIS * Math.exp(DELAY_SIGMA * random.nextGaussian())),
+                    delivery);
         }
     }
 

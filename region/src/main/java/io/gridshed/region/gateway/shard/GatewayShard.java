@@ -40,8 +40,8 @@ public final class GatewayShard implements Worker {
         confirmationQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
         requestQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
         rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
-        recorder = new ObservationRecorder(core);
         pushes = new PushScheduler(core, shardIndex, sessions);
+        recorder = new ObservationRecorder(core, pushes);
         syncs = new SyncResponder(core, sessions, pushes);
         uploads = new UploadBatcher(core, ReadingSink.Priority.CURRENT);
     }
@@ -61,13 +61,13 @@ public final class GatewayShard implements Worker {
         pushes.advanceTo(nowMillis);
         applyShadowChanges();
         recorder.publishDigestIfDue(nowMillis);
-        if (pushes.sendReleases(BATCH_SIZE)) {
+        if (pushes.sendReleases()) {
             // Unread confirmations of releases would cause retransmissions.
             confirmationQueue.runTasks();
             return true;
         }
         boolean hadConfirmations = confirmationQueue.runTasks();
-        if (pushes.sendCurtailments(BATCH_SIZE) || hadConfirmations) {
+        if (pushes.sendCurtailments() || hadConfirmations) {
             return true;
         }
         return syncs.sendReplies(nowMillis) || requestQueue.runTasks() || uploads.runOnce(nowMillis);

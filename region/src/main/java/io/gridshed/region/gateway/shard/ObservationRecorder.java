@@ -16,13 +16,15 @@ final class ObservationRecorder {
     private static final int IDLE_INTERVAL_MILLIS = 1000;
 
     private final GatewayCore core;
+    private final PushScheduler pushes;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
     private final Digest.Builder digest = Digest.newBuilder();
     private boolean isUrgent;
     private long previousMillis;
 
-    ObservationRecorder(GatewayCore core) {
+    ObservationRecorder(GatewayCore core, PushScheduler pushes) {
+        this.pushes = pushes;
         this.core = core;
         shadows = core.getControl().getState().getShadows();
         observations = core.getObservations();
@@ -62,6 +64,7 @@ final class ObservationRecorder {
             long commandIndex = shadows.getCommandIndex(deviceIndex);
             if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
                 core.getCounters().increment(GatewayCounter.COMMANDS_CONFIRMED);
+                pushes.handleCommandConfirmed();
                 isUrgent = true;
             }
         }

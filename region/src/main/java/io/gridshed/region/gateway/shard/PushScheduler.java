@@ -40,6 +40,13 @@ final class PushScheduler {
     private static final int PROBE_TICK_MILLIS = 500;
     private static final byte BEFORE_STANDBY_DELAY = -1;
 
+    /** @param retries retransmissions and delayed standby pushes, which follow {@code firsts} and need retry budget */
+    private record PushQueues(boolean needsBarrier, SlotQueue firsts, SlotQueue retries) {
+        boolean isEmpty() {
+            return firsts.isEmpty() && retries.isEmpty();
+        }
+    }
+
     private final GatewayCore core;
     private final int shardIndex;
     private final ShadowTable shadows;
@@ -48,8 +55,9 @@ final class PushScheduler {
     private final TimingWheel timers;
     private final TimingWheel probeTimers;
     private final BitSet dueProbes = new BitSet();
-    private final SlotQueue releases = new SlotQueue();
-    private final SlotQueue curtailments = new SlotQueue();
+    private final PushQueues releases = new PushQueues(false, new SlotQueue(), new SlotQueue());
+    private final PushQueues curtailments = new PushQueues(true, new SlotQueue(), new SlotQueue());
+    private final RetryBudget retryBudget;
     private final double pushesPerMillisecond;
 
     /** Per slot: whether a push is due. A queue entry without this is stale. */
@@ -72,6 +80,7 @@ final class PushScheduler {
         probeTimers = new TimingWheel(PROBE_TICK_MILLIS, nowMillis);
         pushesPerMillisecond =
                 core.getSettings().maxPushesPerS() / 1000.0 / core.getLayout().shardCount();
+        retryBudget = new RetryBudget(pushesPerMillisecond);
     }
 
     /** Queues the retransmissions that are due, and adds to the allowance of pushes. */
@@ -79,6 +88,7 @@ final class PushScheduler {
         pushAllowance = Math.min(
                 pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
                 Math.max(1, MAX_BURST_MILLIS * pushesPerMillisecond));
+        retryBudget.advanceBy(newMillis - nowMillis);
         nowMillis = newMillis;
         timers.advanceTo(nowMillis, this::enqueueIfUnconfirmed);
         probeTimers.advanceTo(nowMillis, slot -> {
@@ -107,6 +117,10 @@ final class PushScheduler {
         }
     }
 
+    void handleCommandConfirmed() {
+        retryBudget.recordConfirmation();
+    }
+
     /** Counts a sync reply with an unconfirmed command as its first transmission, so that a lost one is repeated. */
     void handleReplySent(int slot) {
         if (isUnconfirmed(getDeviceIndex(slot))) {
@@ -116,13 +130,13 @@ final class PushScheduler {
         }
     }
 
-    /** Sends at most {@code maxCount} releases, which need no barrier. Returns whether it did any work. */
-    boolean sendReleases(int maxCount) {
-        return sendPushes(releases, maxCount, core.getDefaultWriteDeadlineNanos());
+    /** Sends one batch of releases, which need no barrier. Returns whether it did any work. */
+    boolean sendReleases() {
+        return sendPushes(releases, core.getDefaultWriteDeadlineNanos());
     }
 
-    /** Sends at most {@code maxCount} curtailments if the send window is open. Returns whether it did any work. */
-    boolean sendCurtailments(int maxCount) {
+    /** Sends one batch of curtailments if the send window is open. Returns whether it did any work. */
+    boolean sendCurtailments() {
         if (curtailments.isEmpty()) {
             return false;
         }
@@ -130,25 +144,33 @@ final class PushScheduler {
         Barrier barrier = core.getBarriers().getNewestCompleted();
         return barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos())
                 && core.getControl().isClockValid()
-                && sendPushes(curtailments, maxCount, barrier.writeDeadlineNanos());
+                && sendPushes(curtailments, barrier.writeDeadlineNanos());
     }
 
-    private boolean sendPushes(SlotQueue queue, int maxCount, long writeDeadlineNanos) {
-        if (queue.isEmpty() || pushAllowance < 1) {
+    private boolean sendPushes(PushQueues queues, long writeDeadlineNanos) {
+        boolean isRetry = queues.firsts().isEmpty();
+        SlotQueue queue = isRetry ? queues.retries() : queues.firsts();
+        int allowedCount = (int) Math.min(pushAllowance, Worker.BATCH_SIZE);
+        if (isRetry) {
+            allowedCount = Math.min(allowedCount, retryBudget.getTokenCount());
+        }
+        if (queue.isEmpty() || allowedCount < 1) {
             return false;
         }
         long regionTimeMillis = core.getControl().getRegionTimeMillis();
-        int allowedCount = (int) Math.min(maxCount, pushAllowance);
         int sentCount = 0;
         for (int examinedCount = 0;
                 examinedCount < MAX_EXAMINED_COUNT && sentCount < allowedCount && !queue.isEmpty();
                 examinedCount++) {
             int slot = queue.removeSlot();
-            if (isDue[slot] && trySendPush(slot, queue == curtailments, regionTimeMillis, writeDeadlineNanos)) {
+            if (isDue[slot] && trySendPush(slot, queues.needsBarrier(), regionTimeMillis, writeDeadlineNanos)) {
                 sentCount++;
             }
         }
         pushAllowance -= sentCount;
+        if (isRetry) {
+            retryBudget.spendTokens(sentCount);
+        }
         return true;
     }
 
@@ -232,7 +254,9 @@ final class PushScheduler {
 
     private void enqueueSlot(int slot) {
         isDue[slot] = true;
-        (shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases).addSlot(slot);
+        PushQueues queues = shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases;
+        boolean isFirst = attemptCounts[slot] == BEFORE_STANDBY_DELAY || dueProbes.get(slot);
+        (isFirst ? queues.firsts() : queues.retries()).addSlot(slot);
     }
 
     private boolean isUnconfirmed(int deviceIndex) {
