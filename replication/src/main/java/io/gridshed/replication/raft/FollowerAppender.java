@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** A leader's sender to one follower, which also announces commits at once and notices a follower's lost entries. */
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
+    private static final long ACTIVE_PERIOD_MILLIS = 20;
+    private static final long ACTIVE_POLL_MILLIS = 2;
+    private static final long IDLE_POLL_MILLIS = 50;
 
     private final Runnable snapshotProgressListener;
     private volatile long announcedCommitIndex = NO_INDEX;
+    private volatile Timestamp lastProgressTime = Timestamp.currentTime();
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
 
     FollowerAppender(
@@ -46,11 +50,23 @@ final class FollowerAppender extends GrpcLogAppender {
         return isCommitUnannounced ? 0 : super.getHeartbeatWaitTimeMs();
     }
 
+    /**
+     * Corrects two defects of the superclass. It does not wait at all while a follower is unreachable, which occupies a
+     * core. And it loses a wake-up that comes just before its wait, which delays an entry until the next heartbeat.
+     */
+    @Override
+    public long getWaitTimeMs() {
+        long waitMillis = hasAppendEntries() ? super.getWaitTimeMs() : getHeartbeatWaitTimeMs();
+        boolean isActive = lastProgressTime.elapsedTimeMs() < ACTIVE_PERIOD_MILLIS;
+        return Math.min(waitMillis, isActive ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS);
+    }
+
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
         AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-        if (request != null) {
+        if (request != null && (request.getEntriesCount() > 0 || request.getLeaderCommit() > announcedCommitIndex)) {
+            lastProgressTime = Timestamp.currentTime();
             announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
         }
         return request;
