@@ -77,7 +77,7 @@ class RaftLogTest {
         }
     }
 
-    /** With the linearizable reads of Ratis, or a check of {@code isLeader}, the first barrier would succeed. */
+    /** A barrier that trusted {@code isLeader} would succeed. */
     @Test
     void refusesBarrierOnLeaderWithoutMajority() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
@@ -85,10 +85,15 @@ class RaftLogTest {
             group.append(leader, "a");
             group.read(leader);
 
-            group.stop((leader + 1) % 3, (leader + 2) % 3);
+            List<ReplicatedLog> followers = List.of(group.getLog((leader + 1) % 3), group.getLog((leader + 2) % 3));
 
-            assertThatThrownBy(() -> getResult(group.getLog(leader).readBarrier()))
-                    .hasCauseInstanceOf(LogUnavailableException.class);
+            // The barrier starts as soon as the followers stop answering, while the leader still believes in itself.
+            var stopped = CompletableFuture.runAsync(() -> group.stop((leader + 1) % 3, (leader + 2) % 3), Thread.ofPlatform()::start);
+            awaitCondition().until(() -> followers.stream().noneMatch(log -> log.getStatus().isReady()));
+            CompletableFuture<Long> barrier = group.getLog(leader).readBarrier();
+            getResult(stopped);
+
+            assertThatThrownBy(() -> getResult(barrier)).hasCauseInstanceOf(LogUnavailableException.class);
         }
     }
 
