@@ -1,0 +1,163 @@
+package io.gridshed.cli.results;
+
+import static io.gridshed.cli.results.SimulatedRegion.CANDIDATES;
+import static io.gridshed.cli.results.SimulatedRegion.TREATED;
+
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.Closer;
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.SecretGenerator;
+import io.gridshed.api.http.HttpServer;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.center.results.CenterResults;
+import io.gridshed.center.results.VersionLog;
+import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.region.results.RegionResults;
+import io.gridshed.region.results.ResultStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The result subsystems of a center and its regions, in one process, connected by real RPC and HTTP. */
+final class ResultCluster implements AutoCloseable {
+    /** Keeps the automatic versions out of a test that advances time by less than this. */
+    static final Duration PROVISIONAL_DELAY = Duration.ofHours(24);
+
+    static final Duration RESTATEMENT_INTERVAL = Duration.ofHours(12);
+
+    final ClusterDirectory directory;
+    final List<SimulatedRegion> regions = new ArrayList<>();
+    final ResultsClient client;
+    private final Path dataDirectory;
+    private final Closer closer = Closer.create();
+
+    ResultCluster(Path dataDirectory, String... regionNames) throws IOException {
+        this.dataDirectory = Files.createDirectories(dataDirectory);
+        directory = ClusterDirectory.at(dataDirectory);
+        ClusterConfig config = new ClusterLayout(List.of(regionNames), ZoneOffset.UTC, 1, 1, 0, 3600)
+                .createConfigOnFreePorts()
+                .withSettings(
+                        "results",
+                        Map.of(
+                                "minimum_control_count", 5,
+                                "provisional_delay_s", PROVISIONAL_DELAY.toSeconds(),
+                                "restatement_interval_s", RESTATEMENT_INTERVAL.toSeconds()));
+        SecretGenerator.generateSecrets(directory.getSecrets(), config, Instant.now());
+        SecretGenerator.writeSecret(
+                directory.getSecrets().getAdministratorTokenFile(),
+                TokenAuthority.issueInitialToken(directory.getSecrets()));
+        directory.writeConfig(config);
+        for (String name : regionNames) {
+            startRegion(name);
+        }
+        startCenter(List.of(regionNames));
+        OperatorClient operatorClient = OperatorClient.connect(directory, ClusterConfig.CENTER);
+        closer.register(operatorClient::close);
+        client = new ResultsClient(operatorClient);
+    }
+
+    /**
+     * Returns the readings of the candidates from 16:00 to 20:00 on the event day and the 14 days before it. A device
+     * reads the same in every hour, except that the event day is a fifth higher and that a treated device sheds 500 Wh
+     * in each of the first two hours.
+     */
+    static List<Reading> createReadings() {
+        List<Reading> readings = new ArrayList<>();
+        for (int deviceIndex : CANDIDATES) {
+            int usualWh = computeUsualWattHours(deviceIndex);
+            for (int daysAgo = 0; daysAgo <= 14; daysAgo++) {
+                for (int hour = 0; hour < 4; hour++) {
+                    int shedWh = hour < 2 && TREATED.contains(deviceIndex) ? 500 : 0;
+                    readings.add(new Reading(
+                            deviceIndex, hour - 24 * daysAgo, daysAgo > 0 ? usualWh : usualWh * 6 / 5 - shedWh));
+                }
+            }
+        }
+        return readings;
+    }
+
+    static int computeUsualWattHours(int deviceIndex) {
+        return 1000 + 50 * (deviceIndex % 10);
+    }
+
+    /** Runs the event {@code E1} for two hours in every region, and then stores {@code readings} in each. */
+    void runEvent(List<Reading> readings) {
+        for (SimulatedRegion region : regions) {
+            region.startEvent("E1", Duration.ofHours(2), 0, TREATED);
+            region.advanceTime(Duration.ofHours(2));
+            region.addReadings(readings);
+        }
+    }
+
+    /** Runs {@code gridshed results} with these arguments against the cluster. */
+    CommandOutput runResultsCommand(Object... arguments) {
+        return CommandOutput.runCommand(ObjectArrays.concat(
+                ObjectArrays.concat("results", arguments), new Object[] {"--data-dir", dataDirectory}, Object.class));
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private void startRegion(String name) throws IOException {
+        NodeContext context = openContext(name);
+        SimulatedRegion region = new SimulatedRegion(name, ResultStore.open(context));
+        regions.add(region);
+        RegionResults results = RegionResults.start(context, region, region, region.log, region.store);
+        closer.register(results::close);
+        closer.register(RpcServer.start(context.node(), context.secrets(), List.of(results.getService()))::close);
+        closer.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
+    }
+
+    private void startCenter(List<String> regionNames) {
+        NodeContext context = openContext(ClusterConfig.CENTER);
+        ResultVersionChains chains = new ResultVersionChains();
+        CenterResults results = CenterResults.start(context, new MemoryVersionLog(chains, regionNames), chains);
+        closer.register(results::close);
+        closer.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
+    }
+
+    private NodeContext openContext(String site) {
+        NodeContext context = NodeContext.open(directory, site + "-1");
+        closer.register(context::close);
+        return context;
+    }
+
+    /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
+    private record MemoryVersionLog(ResultVersionChains chains, List<String> regionNames) implements VersionLog {
+        @Override
+        public synchronized byte[] appendEntry(byte[] entry) {
+            byte[] outcome = chains.applyEntry(entry);
+            chains.restoreSnapshot(chains.captureSnapshot());
+            return outcome;
+        }
+
+        @Override
+        public void awaitBarrier() {}
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public Optional<List<String>> findRegions(String eventId) {
+            return Optional.of(regionNames).filter(_ -> eventId.startsWith("E"));
+        }
+    }
+}

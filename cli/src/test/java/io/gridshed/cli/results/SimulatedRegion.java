@@ -1,0 +1,265 @@
+package io.gridshed.cli.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.StratumDesign;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.results.proto.AddPart;
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.verification.Verifier;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.InMemoryLog;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A region with the real control and result state machines, hourly readings in memory, and a simulated clock. */
+final class SimulatedRegion implements ControlPlane, ReadingSource {
+    /** A Friday at 16:00 in UTC, the region's time zone. */
+    static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
+
+    static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    /** The candidates of every event: one stratum of thermostats, on both sides of a page boundary. */
+    static final List<Integer> CANDIDATES = IntStream.range(Verifier.PAGE_SIZE - 12, Verifier.PAGE_SIZE + 12)
+            .boxed()
+            .toList();
+
+    /** Every third candidate. */
+    static final List<Integer> TREATED =
+            CANDIDATES.stream().filter(index -> index % 3 == 0).toList();
+
+    enum Kind {
+        UPLOAD,
+        IMPOSSIBLE,
+        CORRECTION
+    }
+
+    /** @param hour counts from {@link #START} */
+    record Reading(int deviceIndex, int hour, int wattHours, Kind kind) {
+        Reading(int deviceIndex, int hour, int wattHours) {
+            this(deviceIndex, hour, wattHours, Kind.UPLOAD);
+        }
+
+        long computeStartMillis() {
+            return START.toEpochMilli() + hour * HOUR_MILLIS;
+        }
+    }
+
+    private record LoggedReading(long logIndex, Reading reading) {}
+
+    final String name;
+    final ResultStore store;
+    final InMemoryLog log;
+    private final RegionStateMachine state = new RegionStateMachine();
+    private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
+    private volatile long nowMillis = START.toEpochMilli();
+    private final Set<Long> expiredStartMillis = ConcurrentHashMap.newKeySet();
+    private long centerSequence;
+
+    SimulatedRegion(String name, ResultStore store) {
+        this.name = name;
+        this.store = store;
+        log = new InMemoryLog(store);
+        applyEntry(entry -> entry.setInitializeCellId(name));
+        applyChange(change ->
+                change.setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(1)));
+        enrollDevices("home");
+    }
+
+    String getDeviceId(int deviceIndex) {
+        return name + deviceIndex;
+    }
+
+    /** Enrolls or updates all devices. A home has six consecutive devices, and one feeder's name is a formula. */
+    void enrollDevices(String homePrefix) {
+        EnrollDevices.Builder enrollment = EnrollDevices.newBuilder();
+        for (int index = 0; index <= CANDIDATES.getLast(); index++) {
+            enrollment.addDevices(DeviceRecord.newBuilder()
+                    .setDeviceId(getDeviceId(index))
+                    .setRatedWatts(3000)
+                    .setHomeId(homePrefix + "-" + name + index / 6)
+                    .setFeeder(index % 2 == 0 ? "harbor" : "=A1"));
+        }
+        applyChange(change -> change.setEnrollDevices(enrollment));
+    }
+
+    /** Starts an event now, and commands {@code deviceIndexes} in its first round. */
+    void startEvent(String eventId, Duration length, int priority, List<Integer> deviceIndexes) {
+        applyEntry(entry -> entry.setEventSpec(EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setRevision(1)
+                .setTargetWatts(1000)
+                .setPriority(priority)
+                .setStartMillis(nowMillis)
+                .setEndMillis(nowMillis + length.toMillis())));
+        addDevices(eventId, deviceIndexes);
+    }
+
+    void addDevices(String eventId, List<Integer> deviceIndexes) {
+        RegionEvent event = state.findEvent(eventId).orElseThrow();
+        RoundEntry.Builder round = RoundEntry.newBuilder()
+                .setEventId(eventId)
+                .setEventRevision(1)
+                .setPreviousRoundNumber(event.getRoundNumber())
+                .setAddedDevices(Bitmaps.encodeBitmap(createBitmap(deviceIndexes)));
+        if (event.getRoundNumber() == 0) {
+            round.setDesign(EventDesign.newBuilder()
+                    .addStrata(StratumDesign.newBuilder().setDeviceType("THERMOSTAT"))
+                    .addStratumBitPlanes(Bitmaps.encodeBitmap(createBitmap(CANDIDATES))));
+        }
+        applyEntry(entry -> entry.setRound(round));
+    }
+
+    void cancelEvent(String eventId) {
+        applyEntry(entry -> entry.setEventSpec(state.findEvent(eventId).orElseThrow().getSpec().toBuilder()
+                .setRevision(2)
+                .setIsCancelled(true)));
+    }
+
+    void advanceTime(Duration duration) {
+        nowMillis += duration.toMillis();
+        applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+    }
+
+    /** Takes a log index for the readings, with an entry that the result store rejects. */
+    synchronized void addReadings(List<Reading> batch) {
+        byte[] placeholder = RegionResultEntry.newBuilder()
+                .setAddPart(AddPart.newBuilder().setAttemptId(-1))
+                .build()
+                .toByteArray();
+        long logIndex = log.append(placeholder).join().index();
+        batch.forEach(reading -> readings.add(new LoggedReading(logIndex, reading)));
+    }
+
+    /** Applies retention to everything before {@code hour} that the result store has not pinned. */
+    void expireReadings(int hour) {
+        for (LoggedReading logged : readings) {
+            long startMillis = logged.reading.computeStartMillis();
+            if (logged.reading.hour < hour && !store.isPinned(startMillis, startMillis + HOUR_MILLIS)) {
+                expiredStartMillis.add(startMillis);
+            }
+        }
+    }
+
+    @Override
+    public int getIntervalSeconds() {
+        return 3600;
+    }
+
+    @Override
+    public synchronized ReadingBlock read(ReadingQuery query) {
+        ReadingBlock block = new ReadingBlock(query, getIntervalSeconds());
+        for (LoggedReading logged : readings) {
+            Reading reading = logged.reading;
+            long startMillis = reading.computeStartMillis();
+            if (logged.logIndex > query.readingsIndex()
+                    || reading.deviceIndex < query.firstDeviceIndex()
+                    || reading.deviceIndex >= query.endDeviceIndex()
+                    || startMillis < query.startMillis()
+                    || startMillis >= query.endMillis()) {
+                continue;
+            }
+            int column = (int) ((startMillis - query.startMillis()) / HOUR_MILLIS);
+            if (reading.kind == Kind.CORRECTION) {
+                block.addCorrection(reading.deviceIndex, column, reading.wattHours);
+            } else {
+                block.addReading(reading.deviceIndex, column, reading.wattHours, 0, reading.kind == Kind.IMPOSSIBLE);
+            }
+        }
+        if (expiredStartMillis.stream().anyMatch(start -> start >= query.startMillis() && start < query.endMillis())) {
+            throw new ReadingsExpiredException(query.startMillis(), query.endMillis());
+        }
+        return block;
+    }
+
+    @Override
+    public synchronized long getLastChangeIndex(long startMillis, long endMillis) {
+        return readings.stream()
+                .filter(logged -> logged.reading.computeStartMillis() >= startMillis
+                        && logged.reading.computeStartMillis() < endMillis)
+                .mapToLong(LoggedReading::logIndex)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public RegionState getState() {
+        return state;
+    }
+
+    @Override
+    public long getRegionTimeMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public boolean isClockValid() {
+        return true;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Void> startReadBarrier() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+        throw new UnsupportedOperationException("The verifier appends no rounds");
+    }
+
+    @Override
+    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+        throw new UnsupportedOperationException("The verifier reports no opt-outs");
+    }
+
+    private void applyChange(Consumer<RegistryChange.Builder> setContent) {
+        RegistryChange.Builder change = RegistryChange.newBuilder().setCenterSequence(++centerSequence);
+        setContent.accept(change);
+        applyEntry(entry -> entry.setRegistryChange(change));
+    }
+
+    private void applyEntry(Consumer<ControlEntry.Builder> setContent) {
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis);
+        setContent.accept(entry);
+        ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+        assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);
+    }
+
+    private static RoaringBitmap createBitmap(List<Integer> deviceIndexes) {
+        return RoaringBitmap.bitmapOf(
+                deviceIndexes.stream().mapToInt(Integer::intValue).toArray());
+    }
+}
