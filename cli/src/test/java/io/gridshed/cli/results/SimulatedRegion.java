@@ -144,7 +144,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
                 .setIsCancelled(true)));
     }
 
-    void advanceTime(Duration duration) {
+    synchronized void advanceTime(Duration duration) {
         nowMillis += duration.toMillis();
         applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
     }
