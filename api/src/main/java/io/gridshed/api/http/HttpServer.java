@@ -14,6 +14,7 @@ import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.replication.ReplicatedLog;
+import com.google.common.io.ByteStreams;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -43,7 +44,8 @@ public final class HttpServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
     private static final String BEARER_PREFIX = "Bearer ";
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final long MIN_DISCARD_LIMIT_BYTES = 64 << 20;
+private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     private final Authenticator authenticator;
     private final MeterRegistry metrics;
@@ -118,14 +120,13 @@ public final class HttpServer implements AutoCloseable {
     private void serve(Route route, Context exchange) {
         Timer.Sample sample = Timer.start(metrics);
         exchange.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
-        try {
-            var request = new Request(exchange, route, authorize(route, exchange));
+        long maxDiscardedBytes = 0;
+try { var request = new Request(exchange, route, authorize(route, exchange));
+maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
             route.handler().handleRequest(request, exchange.res().getOutputStream());
-        } catch (IOException | RuntimeException e) {
-            sendProblem(e, exchange);
-        }
+        } catch (IOException | RuntimeException e) { discardBody(exchange, maxDiscardedBytes); sendProblem(e, exchange); }
         sample.stop(metrics.timer(
                 "gridshed.http.requests",
                 "method",
@@ -165,7 +166,17 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    private static void sendProblem(Exception failure, Context exchange) {
+    /** Closing a connection with unread data resets it, and a client that is still sending would lose the problem. */
+private static void discardBody(Context exchange, long maxBytes) {
+if (exchange.req().getContentLengthLong() > maxBytes) { return; }
+try {
+ByteStreams.exhaust(ByteStreams.limit(exchange.bodyInputStream(), maxBytes));
+} catch (IOException e) {
+LOG.debug("Cannot read the rest of {} {}", exchange.method(), exchange.path(), e);
+}
+}
+
+private static void sendProblem(Exception failure, Context exchange) {
         if (exchange.res().isCommitted()) {
             // Without the final chunk, the client cannot take the truncated body for a complete one.
             LOG.warn("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());

@@ -20,7 +20,8 @@ import java.util.List;
 /** Sends requests to whichever node of a site answers, starting with the one that answered last. Thread-safe. */
 final class ApiTransport implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final long MAX_IMMEDIATE_BODY_BYTES = 64 << 10;
+private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final List<URI> nodes;
     private final String token;
@@ -92,7 +93,9 @@ final class ApiTransport implements AutoCloseable {
                 .method(request.method(), request.body())
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", request.mediaType())
-                .timeout(request.attemptTimeout());
+                // A large body is sent only once the node has accepted the token.
+.expectContinue(request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
+.timeout(request.attemptTimeout());
         String key = request.idempotencyKey();
         if (key != null) {
             builder.header(Request.IDEMPOTENCY_KEY_HEADER, key);

@@ -1,0 +1,191 @@
+package io.gridshed.core.center;
+
+import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.GuardLimits;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RebalanceShares;
+import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.results.ResultVersionChains;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class CenterEventsTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final GuardLimits LIMITS = GuardLimits.newBuilder().setMaxCapacityFactor(2).setMaxDurationMillis(8 * HOUR_MILLIS).build();
+
+    private final CenterFixture center = new CenterFixture();
+
+    @Test
+    void acknowledgesAnEventOnlyWhenEveryRegionHasIt() {
+        Decision decision = submit(createEvent(200));
+
+        assertThat(getShares()).isEqualTo(Map.of("north", 150L, "south", 50L));
+        center.deliverEvents("north");
+        assertThat(center.getProgress(decision)).isEqualTo(new DeliveryProgress(List.of("north"), List.of("south"), List.of()));
+        center.restoreFromSnapshot();
+        center.deliverEvents("south");
+        assertThat(center.getProgress(decision).effectiveRegions()).containsExactly("north", "south");
+        assertThat(center.state.getEvents().listDeliveries()).isEmpty();
+    }
+
+    @Test
+    void keepsARefusalWhenTheRequestIsReplayedAfterTheRegionReturns() {
+        CreateEvent.Builder creation = createEvent(100).addUnreachableRegions("west");
+        creation.getEventBuilder().addAllNamedRegions(CenterFixture.REGIONS);
+        Decision refusal = center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(creation));
+        center.restoreFromSnapshot();
+
+        Decision replay = center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(createEvent(100)));
+
+        assertThat(refusal.getRefusedRegionsList()).containsExactly("west");
+        assertThat(replay).isEqualTo(refusal).matches(Decision::hasRefusal);
+        assertThat(center.state.getEvents().listEvents()).isEmpty();
+        assertThat(center.state.getAuditLog().listRecords(0, 10)).singleElement().matches(record -> record.getRefusal().contains("west"));
+    }
+
+    @Test
+    void runsAnEventForAllRegionsInTheReachableOnes() {
+        Decision decision = submit(createEvent(100).addUnreachableRegions("west"));
+
+        assertThat(center.getProgress(decision)).isEqualTo(new DeliveryProgress(List.of(), List.of("north", "south"), List.of("west")));
+    }
+
+    @Test
+    void deliversOnlyTheCancelToARegionThatMissedTheEvent() {
+        submit(createEvent(100));
+        Decision cancel = cancel(0);
+
+        assertThat(center.state.getEvents().listDeliveries()).hasSize(2).allMatch(delivery -> delivery.spec().getIsCancelled());
+        assertThat(amend(50).getRefusal().getDetail()).contains("is cancelled");
+        center.deliverEvents("north");
+        assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("south");
+        assertThat(center.getProgress(cancel(0)).pendingRegions()).containsExactly("south");
+    }
+
+    @Test
+    void letsASecondCancelShortenTheRampButNotLengthenIt() {
+        submit(createEvent(100));
+        cancel(60_000);
+
+        assertThat(cancel(90_000).getEvents(0).getCancelRampMillis()).isEqualTo(60_000);
+        assertThat(cancel(0).getEvents(0).getCancelRampMillis()).isZero();
+    }
+
+    @Test
+    void neitherAmendsNorReassignsALocallyCancelledShare() {
+        submit(createEvent(200));
+        center.deliverEvents("north", "south");
+        cancelLocally("south");
+        center.mergeLocalActions("south");
+        center.mergeLocalActions("south");
+
+        Decision amendment = amend(400);
+        rebalance(2, 400, 0);
+        center.deliverEvents("north", "south");
+
+        assertThat(getShares()).isEqualTo(Map.of("north", 300L, "south", 50L));
+        assertThat(center.getProgress(amendment)).isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
+        assertThat(center.state.getAuditLog().listRecords(0, 10)).extracting(AuditRecord::getSite).containsExactly("center", "south", "center");
+    }
+
+    @Test
+    void doesNotReportAnAmendAsEffectiveWhereAnUnmergedLocalCancelCameFirst() {
+        submit(createEvent(200));
+        center.deliverEvents("north", "south");
+        cancelLocally("south");
+
+        Decision amendment = amend(100);
+        center.deliverEvents("north", "south");
+
+        assertThat(center.getProgress(amendment)).isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
+    }
+
+    @Test
+    void ignoresARebalanceThatWasComputedBeforeAnAmend() {
+        submit(createEvent(200));
+        amend(100);
+
+        rebalance(1, 100, 100);
+        assertThat(getShares()).isEqualTo(Map.of("north", 75L, "south", 25L));
+        rebalance(2, 40, 60);
+        assertThat(getShares()).isEqualTo(Map.of("north", 40L, "south", 60L));
+    }
+
+    @Test
+    void requiresConfirmationAboveTheGuardLimits() {
+        CreateEvent.Builder longEvent = createEvent(100);
+        longEvent.getEventBuilder().setEndMillis(center.nowMillis + 9 * HOUR_MILLIS);
+
+        assertThat(submit(createEvent(801)).getRefusal().getReason()).isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
+        assertThat(submit(longEvent).getRefusal().getDetail()).contains("lasts 9.0 hours");
+        assertThat(submit(createEvent(5000).clearGuardLimits()).hasRefusal()).isFalse();
+        assertThat(amend(4000).hasRefusal()).isFalse();
+        assertThat(amend(4001).getRefusal().getReason()).isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
+    }
+
+    @Test
+    void refusesADuplicateIdentifierAndAnAmendAfterTheEnd() {
+        submit(createEvent(100));
+
+        assertThat(submit(createEvent(100)).getRefusal().getDetail()).contains("already exists");
+        center.nowMillis += HOUR_MILLIS;
+        assertThat(amend(50).getRefusal().getDetail()).contains("has ended");
+    }
+
+    @Test
+    void detectsAChangedAuditRecordInASnapshot() {
+        submit(createEvent(100));
+        var restored = new CenterState(new ResultVersionChains());
+        SnapshotRecord.Builder changed = center.state.captureSnapshot().filter(SnapshotRecord::hasAuditRecord).findFirst().orElseThrow().toBuilder();
+        changed.getAuditRecordBuilder().setPrincipal("another");
+
+        assertThatThrownBy(() -> restored.restoreRecord(changed.build())).hasMessageContaining("sequence=1 is corrupt");
+    }
+
+    private CreateEvent.Builder createEvent(long targetWatts) {
+        return CreateEvent.newBuilder()
+                .setEvent(EventRecord.newBuilder().setEventId("E1").setTargetWatts(targetWatts).setStartMillis(center.nowMillis).setEndMillis(center.nowMillis + HOUR_MILLIS))
+                .putCapacityWatts("north", 300)
+                .putCapacityWatts("south", 100)
+                .setGuardLimits(LIMITS);
+    }
+
+    private Decision submit(CreateEvent.Builder creation) {
+        return center.submit(OperatorRequest.newBuilder().setCreateEvent(creation));
+    }
+
+    private Decision amend(long targetWatts) {
+        return center.submit(OperatorRequest.newBuilder().setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setTargetWatts(targetWatts).setGuardLimits(LIMITS)));
+    }
+
+    private Decision cancel(long rampMillis) {
+        return center.submit(OperatorRequest.newBuilder().setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
+    }
+
+    private void cancelLocally(String region) {
+        center.applyLocalAction(region, LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
+    }
+
+    private void rebalance(int baseRevision, long northWatts, long southWatts) {
+        center.apply(CenterEntry.newBuilder().setRebalanceShares(RebalanceShares.newBuilder()
+                .setEventId("E1").setBaseRevision(baseRevision).putShareWatts("north", northWatts).putShareWatts("south", southWatts)));
+    }
+
+    private Map<String, Long> getShares() {
+        return Map.copyOf(Maps.transformValues(center.state.getEvents().findEvent("E1").orElseThrow().getSharesMap(), Share::getWatts));
+    }
+}

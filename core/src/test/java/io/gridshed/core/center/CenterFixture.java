@@ -1,0 +1,174 @@
+package io.gridshed.core.center;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.EventDelivered;
+import io.gridshed.core.center.proto.MergeLocalAction;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.OutboxItemDelivered;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.results.ResultVersionChains;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A center state with real region state machines, between which a test moves messages by hand. */
+final class CenterFixture {
+    static final long START_MILLIS = 1_800_000_000_000L;
+    static final List<String> REGIONS = List.of("north", "south", "west");
+
+    CenterState state = new CenterState(new ResultVersionChains());
+    long nowMillis = START_MILLIS;
+    private final Map<String, RegionStateMachine> cells = new HashMap<>();
+    private int requestCount;
+
+    CenterFixture() {
+        for (String region : REGIONS) {
+            apply(CenterEntry.newBuilder().setRegisterCell(createCell(region, region + "-cell")));
+            sendEpoch(region);
+        }
+    }
+
+    RegionStateMachine getCell(String region) {
+        return cells.get(region);
+    }
+
+    /** Replaces the region's cell with an empty one, without telling the center. */
+    CellIdentity createCell(String region, String cellId) {
+        cells.put(region, new RegionStateMachine());
+        applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setInitializeCellId(cellId));
+        return CellIdentity.newBuilder().setRegion(region).setCellId(cellId).build();
+    }
+
+    void sendEpoch(String region) {
+        sendChange(region, CellTable.createEpochChange(state.getCells().getCell(region)));
+    }
+
+    byte[] apply(CenterEntry.Builder entry) {
+        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT_VERSION).setTimeMillis(nowMillis).addAllRegions(REGIONS).build());
+    }
+
+    Decision submit(OperatorRequest.Builder request) {
+        if (request.getRequestId().isEmpty()) {
+            request.setRequestId("request-" + ++requestCount);
+        }
+        return parseDecision(apply(CenterEntry.newBuilder().setRequest(request)));
+    }
+
+    Decision importDevices(String region, String homeId, String... deviceIds) {
+        DeviceBatch.Builder batch = DeviceBatch.newBuilder().setRegion(region);
+        for (String deviceId : deviceIds) {
+            batch.addDevicesBuilder().setDeviceId(deviceId).setRatedWatts(1000).setHomeId(homeId);
+        }
+        return parseDecision(apply(CenterEntry.newBuilder().setImportDevices(batch)));
+    }
+
+    DeliveryProgress getProgress(Decision decision) {
+        return DeliveryProgress.of(decision, state);
+    }
+
+    /** Delivers the first item of the region's outbox, and returns false if there is none. */
+    boolean deliverNextItem(String region) {
+        Optional<OutboxItem> item = state.getOutbox().findNextItem(region, 0);
+        if (item.isEmpty()) {
+            return false;
+        }
+        OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
+                .setRegion(region)
+                .setCellId(getCell(region).getHeader().getCellId())
+                .setSequence(item.get().getSequence());
+        for (TransferRecord record : sendChange(region, state.createChange(item.get())).getTransferRecordsList()) {
+            delivery.addTransferRecords(record.toBuilder().clearRestrictions());
+        }
+        apply(CenterEntry.newBuilder().setItemDelivered(delivery));
+        return true;
+    }
+
+    void deliverAllItems() {
+        while (REGIONS.stream().anyMatch(this::deliverNextItem)) {
+            nowMillis++;
+        }
+    }
+
+    void deliverEvents(String... regions) {
+        for (EventTable.Delivery delivery : state.getEvents().listDeliveries()) {
+            String region = delivery.region();
+            if (List.of(regions).contains(region)) {
+                applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setEventSpec(delivery.spec()));
+                RegionEvent event = getCell(region).findEvent(delivery.spec().getEventId()).orElseThrow();
+                apply(CenterEntry.newBuilder().setEventDelivered(EventDelivered.newBuilder()
+                        .setEventId(delivery.spec().getEventId())
+                        .setRegion(region)
+                        .setCellId(getCell(region).getHeader().getCellId())
+                        .setDeliveredRevision(delivery.spec().getRevision())
+                        .setAppliedRevision(event.getSpec().getRevision())
+                        .setIsCancelledLocally(event.isCancelledLocally())));
+            }
+        }
+    }
+
+    void applyLocalAction(String region, LocalAction.Builder action) {
+        applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setLocalAction(action.setRequestId("local-" + ++requestCount).setPrincipal("local-operator")));
+    }
+
+    /** Merges the region's whole audit log, the records that were merged before included. */
+    void mergeLocalActions(String region) {
+        CellIdentity cell = CellIdentity.newBuilder().setRegion(region).setCellId(getCell(region).getHeader().getCellId()).build();
+        for (LocalAuditRecord record : getCell(region).getAuditRecords(0, 1000)) {
+            apply(CenterEntry.newBuilder().setMergeLocalAction(MergeLocalAction.newBuilder().setCell(cell).setRecord(record)));
+        }
+    }
+
+    /** Continues from a snapshot, as a restarted node does. */
+    void restoreFromSnapshot() {
+        List<SnapshotRecord> records = state.captureSnapshot().toList();
+        state = new CenterState(new ResultVersionChains());
+        records.forEach(state::restoreRecord);
+        assertThat(state.captureSnapshot().toList()).isEqualTo(records);
+    }
+
+    List<String> findOwners(String deviceId) {
+        return REGIONS.stream().filter(region -> getCell(region).findOwnedDevices().contains(getCellIndex(region, deviceId))).toList();
+    }
+
+    boolean isExempt(String region, String deviceId) {
+        return getCell(region).getExemptDevices().contains(getCellIndex(region, deviceId));
+    }
+
+    int getCellIndex(String region, String deviceId) {
+        return getCell(region).getRegistry().findDeviceIndex(deviceId);
+    }
+
+    private ControlResult sendChange(String region, RegistryChange change) {
+        return applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setRegistryChange(change));
+    }
+
+    private ControlResult applyAtCell(String region, ControlEntry.Builder entry) {
+        ControlResult result = getCell(region).applyEntry(getCell(region).getAppliedIndex() + 1, entry.build());
+        assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);
+        return result;
+    }
+
+    private static Decision parseDecision(byte[] bytes) {
+        try {
+            return Decision.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RotateKeys;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class CenterRegistryTest {
+    private final CenterFixture center = new CenterFixture();
+
+    @Test
+    void adoptsAMovedDeviceUnderAnEpochDrawnAfterItsRelease() {
+        center.importDevices("west", "", "d1");
+        center.deliverAllItems();
+        long sourceEpoch = center.getCell("west").getEpoch();
+
+        Decision move = release(center, "d1", "north");
+
+        assertThat(center.getProgress(move).pendingRegions()).containsExactly("north", "west");
+        assertThat(center.deliverNextItem("north")).isFalse();
+        assertThat(release(center, "d1", "south").getRefusal().getDetail()).contains("is pending");
+        center.deliverNextItem("west");
+        assertThat(center.findOwners("d1")).isEmpty();
+        assertThat(center.getProgress(move).pendingRegions()).containsExactly("north");
+        center.deliverAllItems();
+        assertThat(center.findOwners("d1")).containsExactly("north");
+        assertThat(center.getCell("north").getEpoch()).isGreaterThan(sourceEpoch);
+        assertThat(center.getProgress(move).effectiveRegions()).containsExactly("north", "west");
+    }
+
+    @Test
+    void enrollsARemovedDeviceAgainWithItsExemption() {
+        center.importDevices("west", "", "d1");
+        exempt(center, Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
+        release(center, "d1", "");
+        center.deliverAllItems();
+        center.restoreFromSnapshot();
+
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+
+        assertThat(center.findOwners("d1")).containsExactly("north");
+        assertThat(center.isExempt("north", "d1")).isTrue();
+        assertThat(center.getCell("north").getEpoch()).isGreaterThan(center.getCell("west").getEpoch());
+    }
+
+    @Test
+    void skipsAnImportedDeviceThatBelongsToAnotherRegion() {
+        center.importDevices("west", "", "d1");
+
+        assertThat(center.importDevices("north", "", "d1", "d2").getRefusal().getDetail()).endsWith("d1");
+        center.deliverAllItems();
+        assertThat(center.findOwners("d1")).containsExactly("west");
+    }
+
+    @Test
+    void exemptsAHomesLaterDevicesWithoutWaitingForOtherRegions() {
+        center.importDevices("north", "h1", "d1");
+        Decision exemption = exempt(center, Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1"));
+
+        assertThat(center.getProgress(exemption).pendingRegions()).containsExactly("north");
+        center.importDevices("south", "h1", "d2");
+        center.deliverAllItems();
+        assertThat(center.isExempt("north", "d1")).isTrue();
+        assertThat(center.isExempt("south", "d2")).isTrue();
+    }
+
+    @Test
+    void refusesAnExemptionWithAnUnknownDeviceOrHomeAndChangesNothing() {
+        center.importDevices("north", "h1", "d1");
+
+        assertThat(exempt(center, Restriction.newBuilder().addDeviceIds("d1").addDeviceIds("d9")).getRefusal().getDetail()).isEqualTo("Unknown device_ids: d9");
+        assertThat(exempt(center, Restriction.newBuilder().addHomeIds("h9")).getRefusal().getDetail()).isEqualTo("Unknown home_ids: h9");
+        assertThat(center.state.getRestrictions().listRestrictions()).isEmpty();
+    }
+
+    @Test
+    void rebuildsACellWithItsRegistryBeforeItMayDispatch() {
+        center.importDevices("north", "", "d1", "d2", "d3");
+        center.submit(OperatorRequest.newBuilder().setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
+        center.submit(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
+        center.deliverAllItems();
+        center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d2")));
+        center.mergeLocalActions("north");
+        release(center, "d3", "south");
+        long highestEpoch = center.getCell("west").getEpoch();
+
+        CellIdentity newCell = center.createCell("north", "second-cell");
+        center.apply(CenterEntry.newBuilder().setRegisterCell(newCell));
+        assertThat(center.state.getCells().getCell("north").getCellId()).isEqualTo("north-cell");
+        center.submit(OperatorRequest.newBuilder().setRebuildCell(newCell));
+        center.sendEpoch("north");
+        RegionStateMachine cell = center.getCell("north");
+        while (!cell.isDispatchEnabled()) {
+            assertThat(center.deliverNextItem("north")).isTrue();
+        }
+
+        assertThat(center.isExempt("north", "d2")).isTrue();
+        assertThat(cell.getEpoch()).isGreaterThan(highestEpoch);
+        assertThat(cell.isTokenRevoked("t1")).isTrue();
+        assertThat(cell.getRegistry().getKeyGeneration(center.getCellIndex("north", "d1"))).isEqualTo(1);
+        center.deliverAllItems();
+        assertThat(center.findOwners("d3")).containsExactly("south");
+    }
+
+    /** Interleaves registry requests, single deliveries and restarts at random. */
+    @Property(tries = 150)
+    void neverHasTwoOwnersNorAnOwnerWithoutAnAcknowledgedExemption(@ForAll long seed) {
+        var random = new Random(seed);
+        var fixture = new CenterFixture();
+        List<String> deviceIds = List.of("d0", "d1", "d2");
+        Map<String, Decision> exemptions = new HashMap<>();
+        for (int step = 0; step < 80; step++) {
+            String deviceId = deviceIds.get(random.nextInt(deviceIds.size()));
+            String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
+            switch (random.nextInt(14)) {
+                case 0, 1 -> fixture.importDevices(region, "", deviceId);
+                case 2, 3 -> release(fixture, deviceId, region);
+                case 4 -> release(fixture, deviceId, "");
+                case 5, 6 -> toggleExemption(fixture, exemptions, deviceId, "x" + step);
+                case 7 -> fixture.restoreFromSnapshot();
+                default -> fixture.deliverNextItem(region);
+            }
+            for (String checkedId : deviceIds) {
+                assertThat(fixture.findOwners(checkedId)).hasSizeLessThan(2);
+                Decision exemption = exemptions.get(checkedId);
+                if (exemption != null && fixture.getProgress(exemption).pendingRegions().isEmpty()) {
+                    assertThat(fixture.findOwners(checkedId)).allMatch(owner -> fixture.isExempt(owner, checkedId));
+                }
+            }
+        }
+        fixture.deliverAllItems();
+        DeviceDirectory directory = fixture.state.getDirectory();
+        for (int index = 0; index < directory.getDeviceCount(); index++) {
+            String deviceId = directory.getDeviceId(index);
+            assertThat(String.join("", fixture.findOwners(deviceId))).isEqualTo(directory.getFinalRegion(index));
+            assertThat(fixture.findOwners(deviceId)).allMatch(owner -> fixture.isExempt(owner, deviceId) == exemptions.containsKey(deviceId));
+        }
+    }
+
+    private static void toggleExemption(CenterFixture fixture, Map<String, Decision> exemptions, String deviceId, String newId) {
+        Decision existing = exemptions.remove(deviceId);
+        if (existing != null) {
+            fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId(existing.getRestrictionId()));
+            return;
+        }
+        Decision decision = exempt(fixture, Restriction.newBuilder().setRestrictionId(newId).addDeviceIds(deviceId));
+        if (!decision.hasRefusal()) {
+            exemptions.put(deviceId, decision);
+        }
+    }
+
+    private static Decision release(CenterFixture fixture, String deviceId, String destination) {
+        return fixture.submit(OperatorRequest.newBuilder().setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+    }
+
+    private static Decision exempt(CenterFixture fixture, Restriction.Builder restriction) {
+        return fixture.submit(OperatorRequest.newBuilder().setAddRestriction(restriction));
+    }
+}
