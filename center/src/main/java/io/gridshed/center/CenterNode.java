@@ -1,5 +1,9 @@
 package io.gridshed.center;
 
+import io.gridshed.api.log.LogRoutes;
+import io.gridshed.center.readings.CenterReadings;
+import io.gridshed.core.center.CenterState;
+
 import com.google.common.io.Closer;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.http.HttpServer;
@@ -70,13 +74,17 @@ public final class CenterNode implements AutoCloseable {
         var links = new RegionLinks(context, settings.quoteTimeout());
         closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.create(context, settings, replica, links);
-        registerMetrics(context, services.regions());
+        Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.rehearseEvent(context, links));
+closer.register(warmUp::interrupt);
+registerMetrics(context, services.regions());
         CenterResults results = CenterResults.start(context, new ReplicaVersionLog(replica), resultChains);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.addAll(results.getRoutes());
-        closer.register(HttpServer.start(
-                context, Map.of(ClusterConfig.CENTER, log), services.tokens()::isTokenRevoked, routes)::close);
+routes.addAll(new CenterReadings(context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction).getRoutes());
+Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
+routes.addAll(new LogRoutes(context, logs).createRoutes());
+        closer.register(HttpServer.start(context, logs, services.tokens()::isTokenRevoked, routes)::close);
     }
 
     private static void registerMetrics(NodeContext context, RegionService regions) {

@@ -42,7 +42,11 @@ public record CenterSettings(
         checkArgument(guardCapacityFactor >= 1, "guard_capacity_factor=%s must be at least 1", guardCapacityFactor);
     }
 
-    private static void checkPositive(String name, Duration value) {
+    CenterSettings withDeliveryTimeout(Duration timeout) {
+return new CenterSettings(quoteTimeout, timeout, exemptionTimeout, rebalanceInterval, maxDefaultRestoreWindow, guardCapacityFactor, guardDuration);
+}
+
+private static void checkPositive(String name, Duration value) {
         checkArgument(
                 value != null && value.isPositive() && value.toDays() < 30,
                 "%s=%s must be positive and under 30 days",

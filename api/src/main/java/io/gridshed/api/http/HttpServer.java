@@ -1,5 +1,7 @@
 package io.gridshed.api.http;
 
+import io.gridshed.api.node.LogKind;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -61,7 +63,8 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
             config.http.prefer405over404 = true;
             config.http.compressionStrategy = CompressionStrategy.NONE;
             addTlsConnector(config, context);
-            config.routes.exception(Exception.class, HttpServer::sendProblem);
+            config.jetty.modifyServer(jetty -> jetty.setErrorHandler(new ProtocolErrorHandler()));
+config.routes.exception(Exception.class, HttpServer::sendProblem);
             config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
             for (Route route : routes) {
                 config.routes.addHttpHandler(
@@ -83,7 +86,8 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
             List<Route> routes) {
         var authority = new TokenAuthority(context.secrets().readTokenSecret());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
-        var server = new HttpServer(context, authenticator, NodeRoutes.addTo(routes, context, logs));
+        List<Route> guardedRoutes = routes.stream().map(route -> requireCaughtUp(route, logs)).toList();
+var server = new HttpServer(context, authenticator, NodeRoutes.addTo(guardedRoutes, context, logs));
         server.javalin.start();
         return server;
     }
@@ -98,7 +102,18 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
         return (JSON_WRITER.writeValueAsString(value) + "\n").getBytes(UTF_8);
     }
 
-    private static void addTlsConnector(JavalinConfig config, NodeContext context) {
+    /** Until its control state has caught up, a restarted node may not know that the caller's token was revoked. */
+private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
+ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
+return route.withHandler((request, output) -> {
+if (log != null && !log.getStatus().isReady()) {
+throw ProblemType.UNAVAILABLE.createException("This node has not caught up since its start; try another");
+}
+route.handler().handleRequest(request, output);
+});
+}
+
+private static void addTlsConnector(JavalinConfig config, NodeContext context) {
         String nodeId = context.node().id();
         var tls = new SslContextFactory.Server();
         tls.setSslContext(KeyFiles.createServerContext(

@@ -55,7 +55,11 @@ public record Route(
         T handleRequest(Request request) throws IOException;
     }
 
-    public static Builder define(String method, String path, @Nullable Role requiredRole, String summary) {
+    Route withHandler(Handler newHandler) {
+return new Route(method, path, requiredRole, summary, queryParameters, requestContent, maxBodyBytes, responseContent, newHandler);
+}
+
+public static Builder define(String method, String path, @Nullable Role requiredRole, String summary) {
         return new Builder(method, path, requiredRole, summary);
     }
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboxDeliverer {
     private static final int MAX_IN_FLIGHT_COUNT = 256;
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final int ENROLLMENT_GROUP_SIZE = 8;
+private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final CenterReplica replica;
@@ -53,19 +54,25 @@ final class OutboxDeliverer {
             Optional<OutboxItem> next = replica.read(state -> findNextItem(state, sentSequence));
             if (next.isPresent() && inFlight.size() < MAX_IN_FLIGHT_COUNT && (newest == null || isCommitted(newest))) {
                 inFlight.addLast(sendItem(next.get(), oldest));
-            } else if (oldest != null && oldest.answer().isDone()) {
-                recordDelivery(inFlight.removeFirst());
+            } else if (isRecordDue(inFlight, next.isPresent())) {
+                recordDeliveries(inFlight);
             } else {
                 replica.awaitCondition(
                         next.isPresent() ? COMMIT_POLL_INTERVAL : IDLE_TIMEOUT,
-                        state -> (oldest != null && oldest.answer().isDone())
+                        state -> isRecordDue(inFlight, next.isPresent()) || (next.isPresent() && newest != null && newest.answer().isDone() && inFlight.size() < MAX_IN_FLIGHT_COUNT)
                                 || (next.isEmpty()
                                         && findNextItem(state, sentSequence).isPresent()));
             }
         } while (!inFlight.isEmpty());
     }
 
-    private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
+    /** While more items wait, enrollments are recorded in groups, so that the region does not wait for each record. */
+private static boolean isRecordDue(Deque<Attempt> inFlight, boolean hasNextItem) {
+Attempt oldest = inFlight.peekFirst();
+return oldest != null && oldest.answer().isDone() && (!hasNextItem || inFlight.size() >= ENROLLMENT_GROUP_SIZE || !inFlight.stream().allMatch(attempt -> attempt.item().hasEnrolledDevices()));
+}
+
+private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
         return replica.isLeader() && supervisor.isCellInitialized(state)
                 ? state.getOutbox().findNextItem(link.getRegion(), afterSequence)
                 : Optional.empty();
@@ -89,15 +96,23 @@ final class OutboxDeliverer {
                 oldest == null || oldest.cellId().equals(cellId),
                 "region=%s was rebuilt during a delivery",
                 link.getRegion());
-        RegistryChange change = replica.read(state -> state.createChange(item));
+        // An enrollment is built outside the lock, which the entries of an import need. A record that changes meanwhile
+// is sent again by a later item.
+RegistryChange change = item.hasEnrolledDevices() ? replica.read(state -> state).createChange(item) : replica.read(state -> state.createChange(item));
         CompletableFuture<ControlResult> answer = link.applyChange(change);
         var _ = answer.whenComplete((_, _) -> replica.signalChange());
         return new Attempt(item, cellId, answer);
     }
 
-    private void recordDelivery(Attempt attempt) {
-        ControlResult result = Futures.join(attempt.answer());
-        RejectedChangeException.checkAccepted(link.getRegion(), result);
+    /** Records the answered attempts at the head of {@code inFlight} in one entry, up to and including a release. */
+private void recordDeliveries(Deque<Attempt> inFlight) {
+Attempt attempt;
+ControlResult result;
+do {
+attempt = inFlight.removeFirst();
+result = Futures.join(attempt.answer());
+RejectedChangeException.checkAccepted(link.getRegion(), result);
+} while (!attempt.item().getChange().hasReleaseDevices() && !inFlight.isEmpty() && inFlight.getFirst().answer().isDone());
         OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
                 .setRegion(link.getRegion())
                 .setCellId(attempt.cellId())

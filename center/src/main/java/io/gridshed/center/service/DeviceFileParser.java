@@ -147,7 +147,9 @@ final class DeviceFileParser {
     }
 
     private static String checkIdentifier(Column column, String text) {
-        if (Utf8.encodedLength(text) > DeviceIdTable.MAX_ID_BYTES || CONTROL_CHARACTER.matchesAnyOf(text)) {
+        // A char takes at most 3 bytes, so a short text needs no encoding.
+boolean isTooLong = text.length() * 3 > DeviceIdTable.MAX_ID_BYTES && !DeviceIdTable.isValidId(text);
+if (isTooLong || CONTROL_CHARACTER.matchesAnyOf(text)) {
             throw column.createError(
                     "must have at most " + DeviceIdTable.MAX_ID_BYTES + " bytes and no control character");
         }

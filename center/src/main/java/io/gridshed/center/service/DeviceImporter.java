@@ -47,7 +47,9 @@ public final class DeviceImporter {
         void acceptReport(ImportReport report) throws IOException;
     }
 
-    DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
+    private record AuditDetail(String fileName, long newCount, long updatedCount) {}
+
+DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
         this.context = context;
         this.settings = settings;
         this.replica = replica;
@@ -104,10 +106,7 @@ public final class DeviceImporter {
             String requestId = runner.recordAction(
                     principal,
                     "import_devices",
-                    List.of(
-                            fileName,
-                            Map.of("new", staged.getRowCount(DeviceFileParser.Change.NEW)),
-                            Map.of("updated", staged.getRowCount(DeviceFileParser.Change.UPDATED))));
+                    new AuditDetail(fileName, staged.getRowCount(DeviceFileParser.Change.NEW), staged.getRowCount(DeviceFileParser.Change.UPDATED)));
             try {
                 commitBatches(requestId);
             } catch (LogUnavailableException | OutcomeUnknownException e) {

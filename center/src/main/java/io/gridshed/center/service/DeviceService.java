@@ -18,7 +18,7 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.center.proto.DirectoryEntry;
+
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
@@ -45,19 +45,20 @@ public final class DeviceService {
     }
 
     public DeviceDetails getDevice(String deviceId) {
-        DirectoryEntry entry = replica.readCurrent(
-                state -> state.getDirectory().getEntry(getDeviceIndex(state.getDirectory(), deviceId)));
-        DeviceDetails.Enrollment enrollment = switch (entry.getOwnership()) {
+        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+int index = getDeviceIndex(directory, deviceId);
+DeviceDirectory.Location location = directory.getLocation(index);
+        DeviceDetails.Enrollment enrollment = switch (location.ownership()) {
             case DEVICE_OWNERSHIP_RELEASING -> DeviceDetails.Enrollment.RELEASING;
             case DEVICE_OWNERSHIP_REMOVED -> DeviceDetails.Enrollment.REMOVED;
             default -> DeviceDetails.Enrollment.ENROLLED;
         };
         RegionDeviceStatus status = links.callRegions(
-                        List.of(entry.getRegion()), link -> link.fetchDeviceStatus(deviceId))
+                        List.of(location.region()), link -> link.fetchDeviceStatus(deviceId))
                 .byRegion()
-                .get(entry.getRegion());
+                .get(location.region());
         return RegionViews.describeDevice(
-                entry.getDevice(), entry.getRegion(), enrollment, entry.getDestinationRegion(), status);
+                directory.getRecord(index), location.region(), enrollment, location.destinationRegion(), status);
     }
 
     public OperationResponse moveDevices(Caller caller, MoveRequest request) {

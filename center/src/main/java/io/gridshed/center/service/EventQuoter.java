@@ -1,5 +1,7 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.device.DeviceField;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -159,8 +161,8 @@ final class EventQuoter {
         DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
         List<String> errors = new ArrayList<>();
         for (var field : List.of(
-                Map.entry("scope.substations", directory.matchSubstations(scope.getSubstationsList())),
-                Map.entry("scope.feeders", directory.matchFeeders(scope.getFeedersList())))) {
+                Map.entry("scope.substations", directory.matchLabels(DeviceField.SUBSTATION, scope.getSubstationsList())),
+                Map.entry("scope.feeders", directory.matchLabels(DeviceField.FEEDER, scope.getFeedersList())))) {
             DeviceDirectory.LabelMatch match = field.getValue();
             if (!match.unknownLabels().isEmpty()) {
                 errors.add("No enrolled device has %s=%s"

@@ -1,11 +1,15 @@
 package io.gridshed.center.service;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.region.proto.DeviceRecord;
+import com.google.common.io.ByteStreams;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -27,7 +31,8 @@ final class StagedImport implements Closeable {
 
     private final SeekableByteChannel file;
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
-    private final Map<String, Long> rowCountByRegion = new TreeMap<>();
+    private final Deque<Integer> batchSizes = new ArrayDeque<>();
+private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
 
     private static final class PartialBatch {
@@ -68,7 +73,10 @@ final class StagedImport implements Closeable {
     }
 
     Optional<DeviceBatch> readNextBatch() throws IOException {
-        return Optional.ofNullable(DeviceBatch.parseDelimitedFrom(Channels.newInputStream(file)));
+        if (batchSizes.isEmpty()) { return Optional.empty(); }
+byte[] batch = new byte[batchSizes.removeFirst()];
+ByteStreams.readFully(Channels.newInputStream(file), batch);
+return Optional.of(DeviceBatch.parseFrom(batch));
     }
 
     long getRowCount() {
@@ -98,10 +106,8 @@ final class StagedImport implements Closeable {
     }
 
     private void writeBatch(String region) throws IOException {
-        requireNonNull(partialBatches.remove(region))
-                .batch
-                .setRegion(region)
-                .build()
-                .writeDelimitedTo(Channels.newOutputStream(file));
+        byte[] batch = requireNonNull(partialBatches.remove(region)).batch.setRegion(region).build().toByteArray();
+Channels.newOutputStream(file).write(batch);
+batchSizes.add(batch.length);
     }
 }

@@ -9,7 +9,7 @@ import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.center.proto.DirectoryEntry;
+
 import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
@@ -88,7 +88,7 @@ public final class CenterState {
         return Optional.ofNullable(decisions.get(requestId));
     }
 
-    /** Builds the message that delivers {@code item} to its region. */
+    /** Builds the message that delivers {@code item}. For enrolled devices it reads only the directory. */
     public RegistryChange createChange(OutboxItem item) {
         return enrollment.createChange(item);
     }
@@ -120,7 +120,7 @@ public final class CenterState {
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {
-        DeviceDirectory devices = directory.createSnapshot();
+        
         SnapshotHeader header = SnapshotHeader.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setLastEpoch(cells.getLastEpoch())
@@ -128,10 +128,7 @@ public final class CenterState {
                 .build();
         return Streams.concat(
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
-                IntStream.range(0, devices.getDeviceCount())
-                        .mapToObj(index -> SnapshotRecord.newBuilder()
-                                .setDevice(devices.getEntry(index))
-                                .build()),
+                directory.captureSnapshot(),
                 wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
@@ -154,11 +151,8 @@ public final class CenterState {
                 cells.restoreLastEpoch(record.getHeader().getLastEpoch());
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
             }
-            case DEVICE -> {
-                DirectoryEntry entry = record.getDevice();
-                int index = directory.addDevice(entry.getDevice(), entry.getRegion());
-                directory.setOwnership(index, entry.getOwnership(), entry.getDestinationRegion());
-            }
+            case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
+case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
             case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
@@ -260,7 +254,7 @@ public final class CenterState {
 
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
-            outbox.removeFirstItem(delivery.getRegion(), delivery.getSequence())
+            outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence())
                     .filter(item -> item.getChange().hasReleaseDevices())
                     .ifPresent(item -> enrollment.completeRelease(item, delivery.getTransferRecordsList(), nowMillis));
         }

@@ -161,11 +161,7 @@ final class Enrollment {
 
     /** Sends every device that {@code region} owns to a cell that has none. */
     void sendAllDevices(String region) {
-        var owned = new RoaringBitmap();
-        directory.getDevicesOfRegion(region).stream()
-                .filter(index -> directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED)
-                .forEach(owned::add);
-        sendEnrollment(region, "", owned);
+        sendEnrollment(region, "", directory.findOwnedDevices(region));
     }
 
     /** Builds the message for {@code item} from the newest records and restrictions. */

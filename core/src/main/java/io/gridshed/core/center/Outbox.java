@@ -67,12 +67,12 @@ public final class Outbox {
         addItem(region, requestId, OutboxItem.newBuilder().setChange(change));
     }
 
-    /** Removes the oldest item of {@code region} if it has {@code sequence}. */
-    Optional<OutboxItem> removeFirstItem(String region, long sequence) {
-        Optional<OutboxItem> first = findNextItem(region, 0).filter(item -> item.getSequence() == sequence);
-        first.ifPresent(_ -> getItems(region).remove(sequence));
-        return first;
-    }
+    /** Removes the items of {@code region} up to {@code sequence}, and returns the one with it, unless it has left. */
+Optional<OutboxItem> removeItemsUpTo(String region, long sequence) {
+Optional<OutboxItem> last = Optional.ofNullable(getItems(region).get(sequence));
+getItems(region).headMap(sequence, true).clear();
+return last;
+}
 
     void removeItems(String region, Predicate<OutboxItem> filter) {
         getItems(region).values().removeIf(filter);

@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.DeviceField;
+
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.proto.Decision;
@@ -51,7 +53,7 @@ public final class RestrictionTable {
         if (!unknownDeviceIds.isEmpty()) {
             return Decisions.refuseAsUnknown("device_ids", unknownDeviceIds);
         }
-        DeviceDirectory.LabelMatch homes = directory.matchHomes(restriction.getHomeIdsList());
+        DeviceDirectory.LabelMatch homes = directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList());
         if (!homes.unknownLabels().isEmpty()) {
             return Decisions.refuseAsUnknown("home_ids", homes.unknownLabels());
         }
@@ -102,7 +104,7 @@ public final class RestrictionTable {
         }
         Restriction restriction = record.getRestriction();
         putRestriction(record.toBuilder().setIsRemoved(true).build());
-        Set<String> regions = findRegions(restriction, directory.matchHomes(restriction.getHomeIdsList()));
+        Set<String> regions = findRegions(restriction, directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList()));
         for (String region : cells.getRegions()) {
             outbox.addChange(
                     region,

@@ -1,0 +1,189 @@
+package io.gridshed.center;
+
+import com.google.common.io.Closer;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLink;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.InMemoryLog;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import org.awaitility.core.ConditionFactory;
+
+/** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
+class ReconciliationTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
+
+    private final ScriptedRegion north = new ScriptedRegion();
+    private final ScriptedRegion south = new ScriptedRegion();
+    private final Closer closer = Closer.create();
+    private NodeContext context;
+    private InMemoryLog log;
+    private Reconciler reconciler;
+    private CenterServices services;
+    /** The same state, with timeouts for requests that are expected to stay pending or be refused. */
+    private CenterServices shortTimeoutServices;
+
+    @BeforeEach
+    void startCenter(@TempDir Path dataDirectory) throws IOException {
+        ClusterDirectory directory = ClusterDirectory.at(dataDirectory);
+        ClusterConfig config = new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+        ClusterInitializer.initializeCluster(directory, config);
+        closer.register(RpcServer.start(config.getNode("north-1"), directory.getSecrets(), List.of(north))::close);
+        closer.register(RpcServer.start(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
+        context = NodeContext.open(directory, "center-1");
+        closer.register(context::close);
+        var stateMachine = new CenterStateMachine(new ResultVersionChains());
+        startLeader(stateMachine, new InMemoryLog(stateMachine));
+        waitUntil().until(() -> services.regions().getHealth().regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY));
+    }
+
+    @AfterEach
+    void stopCenter() throws IOException {
+        north.exemptionsInEffect.complete(null);
+        closer.close();
+    }
+
+    @Test
+    void deliversAPendingCancelFromTheNextLeadersSnapshot(@TempDir Path snapshotDirectory) throws IOException {
+        createEvent();
+        south.isReachable = false;
+
+        OperationResponse pending = shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        assertThat(pending.outcome()).isEqualTo(Outcome.PENDING);
+        assertThat(pending.pendingRegions()).contains("south");
+        reconciler.close();
+        var successor = new CenterStateMachine(new ResultVersionChains());
+        startLeader(successor, log.restoreInto(successor, snapshotDirectory));
+        south.isReachable = true;
+
+        OperationResponse replay = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        assertThat(replay.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(south.events.get("E1").getIsCancelled()).isTrue();
+    }
+
+    @Test
+    void refusesAnEventForACutOffRegionAlsoWhenItIsReplayed() {
+        south.isReachable = false;
+        EventRequest request = EventRequest.of("E2", Scope.ofRegion("south"), 1, Instant.now().plusSeconds(3600));
+
+        assertThatThrownBy(() -> shortTimeoutServices.events().createEvent(createCaller("key"), request)).hasMessageContaining("regions=[south] are cut off");
+        south.isReachable = true;
+        assertThatThrownBy(() -> services.events().createEvent(createCaller("key"), request)).hasMessageContaining("regions=[south] are cut off");
+        createEvent();
+        assertThat(south.events).containsOnlyKeys("E1");
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeAndNoRefusalWithoutAQuorum() {
+        createEvent();
+        log.setAvailable(false);
+
+        assertThatThrownBy(() -> services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE))
+                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
+    }
+
+    @Test
+    void movesShareAwayFromARegionThatFallsShort() {
+        createEvent();
+        assertThat(south.events.get("E1").getTargetWatts()).isEqualTo(500_000);
+
+        south.capacityWatts = 250_000;
+
+        waitUntil().until(() -> south.events.get("E1").getTargetWatts() == 200_000 && north.events.get("E1").getTargetWatts() == 800_000);
+        assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isZero();
+        north.capacityWatts = 500_000;
+        assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isEqualTo(0.25);
+    }
+
+    @Test
+    void sendsAnExemptionWhileAnEarlierOneIsNotYetInEffect() throws IOException {
+        byte[] file = "device_id,region,device_type,rated_kw\nd1,north,battery,5\nd2,north,battery,5\n".getBytes(UTF_8);
+        services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        north.exemptionsInEffect = new CompletableFuture<>();
+
+        exemptDevice(shortTimeoutServices, "d1");
+        exemptDevice(shortTimeoutServices, "d2");
+
+        waitUntil().until(() -> north.appliedChanges.stream().filter(RegistryChange::hasAddRestriction).count() == 2);
+        assertThat(exemptDevice(shortTimeoutServices, "d1")).isEqualTo(Outcome.PENDING);
+        north.exemptionsInEffect.complete(null);
+        assertThat(exemptDevice(services, "d2")).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void deliversNothingOfTheWarmUpEvent() throws IOException { WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
+        createEvent();
+
+        assertThat(north.events).containsOnlyKeys("E1");
+    }
+
+    
+
+    private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
+        log = newLog;
+        var replica = CenterReplica.create(stateMachine, log, context.timeSource(), context.config().getRegionNames());
+        var links = new RegionLinks(context, LONG_TIMEOUT);
+        reconciler = Reconciler.start(replica, links, Duration.ofMillis(50));
+        closer.register(reconciler::close);
+        services = CenterServices.create(context, createSettings(LONG_TIMEOUT), replica, links);
+        shortTimeoutServices = CenterServices.create(context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
+    }
+
+    private void createEvent() {
+        EventRequest request = EventRequest.of("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
+        assertThat(services.events().createEvent(createCaller("create"), request).effectiveRegions()).containsExactly("north", "south");
+    }
+
+    private static Outcome exemptDevice(CenterServices center, String deviceId) {
+        return center.exemptions().addExemption(createCaller(deviceId), ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")).outcome();
+    }
+
+    private static CenterSettings createSettings(Duration timeout) {
+        return new CenterSettings(timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8));
+    }
+
+    private static Caller createCaller(String requestId) {
+        return new Caller("admin", requestId);
+    }
+
+    private static ConditionFactory waitUntil() {
+        return await().atMost(LONG_TIMEOUT);
+    }
+}

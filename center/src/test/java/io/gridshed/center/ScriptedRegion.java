@@ -1,0 +1,91 @@
+package io.gridshed.center;
+
+import io.gridshed.api.region.proto.DeliverEventResponse;
+import io.gridshed.api.region.proto.GetEventStatusRequest;
+import io.gridshed.api.region.proto.GetRegionStatusRequest;
+import io.gridshed.api.region.proto.RegionControlServiceGrpc;
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+import io.gridshed.api.region.proto.RegionEventStatus;
+import io.gridshed.api.region.proto.RoundStatus;
+
+/** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
+final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
+    final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
+    final Map<String, EventSpec> events = new ConcurrentHashMap<>();
+    volatile double capacityWatts = 1e6;
+    volatile boolean isReachable = true;
+    /** Exemptions are committed at once, and answered when this completes. */
+    volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
+
+    @Override
+    public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
+        respond(observer, () -> RegionStatus.newBuilder()
+                .setCellId("cell")
+                .setEpoch(appliedChanges.isEmpty() ? 0 : appliedChanges.getFirst().getSetEpoch().getEpoch())
+                .setLastCenterSequence(getLastSequence())
+                .build());
+    }
+
+    @Override
+    public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
+        respond(observer, () -> CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).build());
+    }
+
+    @Override
+    public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
+        respond(observer, () -> {
+            EventSpec applied = events.merge(spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
+            return DeliverEventResponse.newBuilder().setAppliedRevision(applied.getRevision()).build();
+        });
+    }
+
+    @Override
+    public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
+        respond(observer, () -> {
+            synchronized (this) {
+                if (change.getCenterSequence() > getLastSequence()) {
+                    appliedChanges.add(change);
+                }
+            }
+            if (change.hasAddRestriction()) {
+                exemptionsInEffect.join();
+            }
+            return ControlResult.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
+        respond(observer, () -> RegionEventStatus.newBuilder()
+                .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
+                .setLastRound(RoundStatus.newBuilder().setMeasurement(RoundMeasurement.newBuilder().setCapacityWatts(capacityWatts)))
+                .build());
+    }
+
+    private long getLastSequence() {
+        return appliedChanges.isEmpty() ? 0 : appliedChanges.getLast().getCenterSequence();
+    }
+
+    private <T> void respond(StreamObserver<T> observer, Supplier<T> response) {
+        if (isReachable) {
+            observer.onNext(response.get());
+            observer.onCompleted();
+        } else {
+            observer.onError(Status.UNAVAILABLE.asException());
+        }
+    }
+}

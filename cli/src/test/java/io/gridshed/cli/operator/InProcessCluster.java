@@ -1,0 +1,118 @@
+package io.gridshed.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import com.google.common.io.Closer;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.center.CenterNode;
+import io.gridshed.cli.Main;
+import io.gridshed.region.RegionNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.Closeable;
+import picocli.CommandLine;
+
+/** A center and two regions of one real node each, in this process, with the CLI and curl as clients. */
+final class InProcessCluster implements Closeable {
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    final ClusterDirectory directory;
+    final ClusterConfig config;
+    private final Path dataDirectory;
+    private final Map<String, Closer> nodes = new LinkedHashMap<>();
+
+    record Output(int exitStatus, String out, String err) {
+        JsonNode parseJson() throws IOException {
+            return Mappers.JSON.readTree(out);
+        }
+    }
+
+    InProcessCluster(Path dataDirectory) throws IOException {
+        this.dataDirectory = dataDirectory;
+        directory = ClusterDirectory.at(dataDirectory);
+        ClusterConfig layout = new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+        // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
+        JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
+        config = new ClusterConfig(layout.formatVersion(), layout.readingIntervalS(), layout.regions(), layout.nodes(), Map.of("center", timeouts));
+        ClusterInitializer.initializeCluster(directory, config);
+        for (String site : config.getSiteNames().reversed()) {
+            startSite(site);
+        }
+        awaitRegions();
+    }
+
+    void startSite(String site) throws IOException {
+        Closer closer = Closer.create();
+        nodes.put(site, closer);
+        NodeContext context = NodeContext.open(directory, site + "-1");
+        closer.register(context::close);
+        closer.register(context.node().isCenter() ? CenterNode.start(context)::close : RegionNode.start(context)::close);
+    }
+
+    void stopSite(String site) throws IOException {
+        nodes.remove(site).close();
+    }
+
+    void awaitRegions() {
+        await().atMost(TIMEOUT).until(() -> runCli("region status").exitStatus() == 0);
+    }
+
+    /** Runs {@code gridshed} with the words of {@code command} and then {@code moreArguments}. */
+    Output runCli(String command, Object... moreArguments) {
+        List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
+        Arrays.stream(moreArguments).map(Object::toString).forEach(arguments::add);
+        arguments.addAll(List.of("--data-dir", dataDirectory.toString()));
+        var out = new StringWriter();
+        var err = new StringWriter();
+        CommandLine commandLine = Main.createCommandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err, true));
+        return new Output(commandLine.execute(arguments.toArray(String[]::new)), out.toString(), err.toString());
+    }
+
+    /** Runs a command that must succeed, and returns its JSON. */
+    JsonNode runForJson(String command, Object... moreArguments) throws IOException {
+        Output output = runCli(command, ObjectArrays.concat(moreArguments, (Object) "--json"));
+        assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
+        return output.parseJson();
+    }
+
+    /** Calls the center with curl. The exit status of the result is the HTTP status code. */
+    Output runCurl(String path, String... options) throws IOException, InterruptedException {
+        Path body = Files.createTempFile(dataDirectory, "response", ".txt");
+        List<String> command = new ArrayList<>(List.of(
+                "curl", "--silent", "--show-error", "--noproxy", "*", "--max-time", "60", "--write-out", "%{http_code}", "--output", body.toString(),
+                "--cacert", directory.getSecrets().getAuthorityCertificateFile().toString(),
+                config.getNode("center-1").getOperatorUri() + path));
+        command.addAll(List.of(options));
+        Process curl = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(curl.getInputStream().readAllBytes(), UTF_8);
+        assertThat(curl.waitFor()).as(output).isZero();
+        return new Output(Integer.parseInt(output), Files.readString(body), "");
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (String site : List.copyOf(nodes.keySet()).reversed()) {
+            stopSite(site);
+        }
+    }
+}
