@@ -1,24 +1,22 @@
 package io.gridshed.center;
 
-import io.gridshed.api.log.LogRoutes;
-import io.gridshed.center.readings.CenterReadings;
-import io.gridshed.core.center.CenterState;
-
 import com.google.common.io.Closer;
-import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
+import io.gridshed.api.log.LogRoutes;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RegionService;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
@@ -75,15 +73,17 @@ public final class CenterNode implements AutoCloseable {
         closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.create(context, settings, replica, links);
         Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.rehearseEvent(context, links));
-closer.register(warmUp::interrupt);
-registerMetrics(context, services.regions());
+        closer.register(warmUp::interrupt);
+        registerMetrics(context, services.regions());
         CenterResults results = CenterResults.start(context, new ReplicaVersionLog(replica), resultChains);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.addAll(results.getRoutes());
-routes.addAll(new CenterReadings(context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction).getRoutes());
-Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
-routes.addAll(new LogRoutes(context, logs).createRoutes());
+        routes.addAll(new CenterReadings(
+                        context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction)
+                .getRoutes());
+        Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
+        routes.addAll(new LogRoutes(context, logs).createRoutes());
         closer.register(HttpServer.start(context, logs, services.tokens()::isTokenRevoked, routes)::close);
     }
 

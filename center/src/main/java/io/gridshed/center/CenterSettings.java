@@ -43,10 +43,17 @@ public record CenterSettings(
     }
 
     CenterSettings withDeliveryTimeout(Duration timeout) {
-return new CenterSettings(quoteTimeout, timeout, exemptionTimeout, rebalanceInterval, maxDefaultRestoreWindow, guardCapacityFactor, guardDuration);
-}
+        return new CenterSettings(
+                quoteTimeout,
+                timeout,
+                exemptionTimeout,
+                rebalanceInterval,
+                maxDefaultRestoreWindow,
+                guardCapacityFactor,
+                guardDuration);
+    }
 
-private static void checkPositive(String name, Duration value) {
+    private static void checkPositive(String name, Duration value) {
         checkArgument(
                 value != null && value.isPositive() && value.toDays() < 30,
                 "%s=%s must be positive and under 30 days",

@@ -35,7 +35,9 @@ final class WarmUp {
     /** Waits until a region has an epoch, which a quote needs. */
     static void rehearseEvent(NodeContext context, RegionLinks links) {
         try {
-            while (links.listLinks().stream().flatMap(link -> link.getLastContact().stream()).noneMatch(contact -> contact.status().getEpoch() > 0)) {
+            while (links.listLinks().stream()
+                    .flatMap(link -> link.getLastContact().stream())
+                    .noneMatch(contact -> contact.status().getEpoch() > 0)) {
                 Thread.sleep(POLL_INTERVAL);
             }
             runRequests(context, links);
@@ -46,17 +48,32 @@ final class WarmUp {
 
     private static EventService createPrivateService(NodeContext context, RegionLinks links) {
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
-        var replica = CenterReplica.create(stateMachine, new InMemoryLog(stateMachine), context.timeSource(), context.config().getRegionNames());
-        return CenterServices.create(context, CenterSettings.DEFAULT.withDeliveryTimeout(Duration.ofMillis(1)), replica, links).events();
+        var replica = CenterReplica.create(
+                stateMachine,
+                new InMemoryLog(stateMachine),
+                context.timeSource(),
+                context.config().getRegionNames());
+        return CenterServices.create(
+                        context, CenterSettings.DEFAULT.withDeliveryTimeout(Duration.ofMillis(1)), replica, links)
+                .events();
     }
 
     static void runRequests(NodeContext context, RegionLinks links) throws IOException {
-EventService events = createPrivateService(context, links);
+        EventService events = createPrivateService(context, links);
         Instant end = Instant.parse("2098-01-01T01:00:00Z");
-        var creation = new EventRequest(EVENT_ID, null, Scope.ALL, 1.0, end.minusSeconds(3600), end, null, null, null, null, true);
-        copyThroughJson(events.createEvent(new Caller(EVENT_ID, "create"), copyThroughJson(creation, EventRequest.class)), OperationResponse.class);
-        events.amendEvent(new Caller(EVENT_ID, "amend"), EVENT_ID, copyThroughJson(new AmendRequest(2.0, null, null, true), AmendRequest.class));
-        events.cancelEvent(new Caller(EVENT_ID, "cancel"), EVENT_ID, copyThroughJson(CancelRequest.IMMEDIATE, CancelRequest.class));
+        var creation = new EventRequest(
+                EVENT_ID, null, Scope.ALL, 1.0, end.minusSeconds(3600), end, null, null, null, null, true);
+        copyThroughJson(
+                events.createEvent(new Caller(EVENT_ID, "create"), copyThroughJson(creation, EventRequest.class)),
+                OperationResponse.class);
+        events.amendEvent(
+                new Caller(EVENT_ID, "amend"),
+                EVENT_ID,
+                copyThroughJson(new AmendRequest(2.0, null, null, true), AmendRequest.class));
+        events.cancelEvent(
+                new Caller(EVENT_ID, "cancel"),
+                EVENT_ID,
+                copyThroughJson(CancelRequest.IMMEDIATE, CancelRequest.class));
     }
 
     private static <T> T copyThroughJson(T value, Class<T> type) throws IOException {

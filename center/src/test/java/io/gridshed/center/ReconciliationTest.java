@@ -1,5 +1,10 @@
 package io.gridshed.center;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.io.Closer;
 import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
@@ -19,7 +24,6 @@ import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
@@ -34,16 +38,11 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-
-import org.awaitility.core.ConditionFactory;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -63,7 +62,8 @@ class ReconciliationTest {
     @BeforeEach
     void startCenter(@TempDir Path dataDirectory) throws IOException {
         ClusterDirectory directory = ClusterDirectory.at(dataDirectory);
-        ClusterConfig config = new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+        ClusterConfig config =
+                new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
         ClusterInitializer.initializeCluster(directory, config);
         closer.register(RpcServer.start(config.getNode("north-1"), directory.getSecrets(), List.of(north))::close);
         closer.register(RpcServer.start(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
@@ -71,7 +71,9 @@ class ReconciliationTest {
         closer.register(context::close);
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
         startLeader(stateMachine, new InMemoryLog(stateMachine));
-        waitUntil().until(() -> services.regions().getHealth().regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY));
+        waitUntil()
+                .until(() -> services.regions().getHealth().regions().stream()
+                        .allMatch(region -> region.state() == ClusterHealth.RegionState.READY));
     }
 
     @AfterEach
@@ -85,7 +87,8 @@ class ReconciliationTest {
         createEvent();
         south.isReachable = false;
 
-        OperationResponse pending = shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        OperationResponse pending =
+                shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
         assertThat(pending.outcome()).isEqualTo(Outcome.PENDING);
         assertThat(pending.pendingRegions()).contains("south");
         reconciler.close();
@@ -101,11 +104,14 @@ class ReconciliationTest {
     @Test
     void refusesAnEventForACutOffRegionAlsoWhenItIsReplayed() {
         south.isReachable = false;
-        EventRequest request = EventRequest.of("E2", Scope.ofRegion("south"), 1, Instant.now().plusSeconds(3600));
+        EventRequest request =
+                EventRequest.of("E2", Scope.ofRegion("south"), 1, Instant.now().plusSeconds(3600));
 
-        assertThatThrownBy(() -> shortTimeoutServices.events().createEvent(createCaller("key"), request)).hasMessageContaining("regions=[south] are cut off");
+        assertThatThrownBy(() -> shortTimeoutServices.events().createEvent(createCaller("key"), request))
+                .hasMessageContaining("regions=[south] are cut off");
         south.isReachable = true;
-        assertThatThrownBy(() -> services.events().createEvent(createCaller("key"), request)).hasMessageContaining("regions=[south] are cut off");
+        assertThatThrownBy(() -> services.events().createEvent(createCaller("key"), request))
+                .hasMessageContaining("regions=[south] are cut off");
         createEvent();
         assertThat(south.events).containsOnlyKeys("E1");
     }
@@ -116,7 +122,9 @@ class ReconciliationTest {
         log.setAvailable(false);
 
         assertThatThrownBy(() -> services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE))
-                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
     }
 
     @Test
@@ -126,7 +134,9 @@ class ReconciliationTest {
 
         south.capacityWatts = 250_000;
 
-        waitUntil().until(() -> south.events.get("E1").getTargetWatts() == 200_000 && north.events.get("E1").getTargetWatts() == 800_000);
+        waitUntil()
+                .until(() -> south.events.get("E1").getTargetWatts() == 200_000
+                        && north.events.get("E1").getTargetWatts() == 800_000);
         assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isZero();
         north.capacityWatts = 500_000;
         assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isEqualTo(0.25);
@@ -141,38 +151,50 @@ class ReconciliationTest {
         exemptDevice(shortTimeoutServices, "d1");
         exemptDevice(shortTimeoutServices, "d2");
 
-        waitUntil().until(() -> north.appliedChanges.stream().filter(RegistryChange::hasAddRestriction).count() == 2);
+        waitUntil()
+                .until(() -> north.appliedChanges.stream()
+                                .filter(RegistryChange::hasAddRestriction)
+                                .count()
+                        == 2);
         assertThat(exemptDevice(shortTimeoutServices, "d1")).isEqualTo(Outcome.PENDING);
         north.exemptionsInEffect.complete(null);
         assertThat(exemptDevice(services, "d2")).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     @Test
-    void deliversNothingOfTheWarmUpEvent() throws IOException { WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
+    void deliversNothingOfTheWarmUpEvent() throws IOException {
+        WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
         createEvent();
 
         assertThat(north.events).containsOnlyKeys("E1");
     }
 
-    
-
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
-        var replica = CenterReplica.create(stateMachine, log, context.timeSource(), context.config().getRegionNames());
+        var replica = CenterReplica.create(
+                stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, LONG_TIMEOUT);
         reconciler = Reconciler.start(replica, links, Duration.ofMillis(50));
         closer.register(reconciler::close);
         services = CenterServices.create(context, createSettings(LONG_TIMEOUT), replica, links);
-        shortTimeoutServices = CenterServices.create(context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
+        shortTimeoutServices = CenterServices.create(
+                context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
     }
 
     private void createEvent() {
         EventRequest request = EventRequest.of("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
-        assertThat(services.events().createEvent(createCaller("create"), request).effectiveRegions()).containsExactly("north", "south");
+        assertThat(services.events()
+                        .createEvent(createCaller("create"), request)
+                        .effectiveRegions())
+                .containsExactly("north", "south");
     }
 
     private static Outcome exemptDevice(CenterServices center, String deviceId) {
-        return center.exemptions().addExemption(createCaller(deviceId), ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")).outcome();
+        return center.exemptions()
+                .addExemption(
+                        createCaller(deviceId),
+                        ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical"))
+                .outcome();
     }
 
     private static CenterSettings createSettings(Duration timeout) {

@@ -4,7 +4,9 @@ import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.api.region.proto.GetEventStatusRequest;
 import io.gridshed.api.region.proto.GetRegionStatusRequest;
 import io.gridshed.api.region.proto.RegionControlServiceGrpc;
+import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.region.proto.RoundStatus;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.ControlResult;
@@ -19,9 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
-import io.gridshed.api.region.proto.RegionEventStatus;
-import io.gridshed.api.region.proto.RoundStatus;
-
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
@@ -33,23 +32,36 @@ final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlService
 
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
-        respond(observer, () -> RegionStatus.newBuilder()
-                .setCellId("cell")
-                .setEpoch(appliedChanges.isEmpty() ? 0 : appliedChanges.getFirst().getSetEpoch().getEpoch())
-                .setLastCenterSequence(getLastSequence())
-                .build());
+        respond(
+                observer,
+                () -> RegionStatus.newBuilder()
+                        .setCellId("cell")
+                        .setEpoch(
+                                appliedChanges.isEmpty()
+                                        ? 0
+                                        : appliedChanges
+                                                .getFirst()
+                                                .getSetEpoch()
+                                                .getEpoch())
+                        .setLastCenterSequence(getLastSequence())
+                        .build());
     }
 
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
-        respond(observer, () -> CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).build());
+        respond(
+                observer,
+                () -> CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).build());
     }
 
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
         respond(observer, () -> {
-            EventSpec applied = events.merge(spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
-            return DeliverEventResponse.newBuilder().setAppliedRevision(applied.getRevision()).build();
+            EventSpec applied = events.merge(
+                    spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
+            return DeliverEventResponse.newBuilder()
+                    .setAppliedRevision(applied.getRevision())
+                    .build();
         });
     }
 
@@ -70,10 +82,13 @@ final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlService
 
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
-        respond(observer, () -> RegionEventStatus.newBuilder()
-                .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
-                .setLastRound(RoundStatus.newBuilder().setMeasurement(RoundMeasurement.newBuilder().setCapacityWatts(capacityWatts)))
-                .build());
+        respond(
+                observer,
+                () -> RegionEventStatus.newBuilder()
+                        .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
+                        .setLastRound(RoundStatus.newBuilder()
+                                .setMeasurement(RoundMeasurement.newBuilder().setCapacityWatts(capacityWatts)))
+                        .build());
     }
 
     private long getLastSequence() {

@@ -1,11 +1,10 @@
 package io.gridshed.api.http;
 
-import io.gridshed.api.node.LogKind;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.google.common.io.ByteStreams;
 import io.gridshed.api.auth.Authenticator;
 import io.gridshed.api.auth.Principal;
 import io.gridshed.api.auth.Role;
@@ -14,9 +13,9 @@ import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.config.NodePort;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.replication.ReplicatedLog;
-import com.google.common.io.ByteStreams;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -47,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
     private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
     private static final String BEARER_PREFIX = "Bearer ";
     private static final long MIN_DISCARD_LIMIT_BYTES = 64 << 20;
-private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     private final Authenticator authenticator;
     private final MeterRegistry metrics;
@@ -64,7 +63,7 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
             config.http.compressionStrategy = CompressionStrategy.NONE;
             addTlsConnector(config, context);
             config.jetty.modifyServer(jetty -> jetty.setErrorHandler(new ProtocolErrorHandler()));
-config.routes.exception(Exception.class, HttpServer::sendProblem);
+            config.routes.exception(Exception.class, HttpServer::sendProblem);
             config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
             for (Route route : routes) {
                 config.routes.addHttpHandler(
@@ -86,8 +85,9 @@ config.routes.exception(Exception.class, HttpServer::sendProblem);
             List<Route> routes) {
         var authority = new TokenAuthority(context.secrets().readTokenSecret());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
-        List<Route> guardedRoutes = routes.stream().map(route -> requireCaughtUp(route, logs)).toList();
-var server = new HttpServer(context, authenticator, NodeRoutes.addTo(guardedRoutes, context, logs));
+        List<Route> guardedRoutes =
+                routes.stream().map(route -> requireCaughtUp(route, logs)).toList();
+        var server = new HttpServer(context, authenticator, NodeRoutes.addTo(guardedRoutes, context, logs));
         server.javalin.start();
         return server;
     }
@@ -103,17 +103,18 @@ var server = new HttpServer(context, authenticator, NodeRoutes.addTo(guardedRout
     }
 
     /** Until its control state has caught up, a restarted node may not know that the caller's token was revoked. */
-private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
-ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
-return route.withHandler((request, output) -> {
-if (log != null && !log.getStatus().isReady()) {
-throw ProblemType.UNAVAILABLE.createException("This node has not caught up since its start; try another");
-}
-route.handler().handleRequest(request, output);
-});
-}
+    private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
+        ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
+        return route.withHandler((request, output) -> {
+            if (log != null && !log.getStatus().isReady()) {
+                throw ProblemType.UNAVAILABLE.createException(
+                        "This node has not caught up since its start; try another");
+            }
+            route.handler().handleRequest(request, output);
+        });
+    }
 
-private static void addTlsConnector(JavalinConfig config, NodeContext context) {
+    private static void addTlsConnector(JavalinConfig config, NodeContext context) {
         String nodeId = context.node().id();
         var tls = new SslContextFactory.Server();
         tls.setSslContext(KeyFiles.createServerContext(
@@ -136,12 +137,16 @@ private static void addTlsConnector(JavalinConfig config, NodeContext context) {
         Timer.Sample sample = Timer.start(metrics);
         exchange.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
         long maxDiscardedBytes = 0;
-try { var request = new Request(exchange, route, authorize(route, exchange));
-maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
+        try {
+            var request = new Request(exchange, route, authorize(route, exchange));
+            maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
             route.handler().handleRequest(request, exchange.res().getOutputStream());
-        } catch (IOException | RuntimeException e) { discardBody(exchange, maxDiscardedBytes); sendProblem(e, exchange); }
+        } catch (IOException | RuntimeException e) {
+            discardBody(exchange, maxDiscardedBytes);
+            sendProblem(e, exchange);
+        }
         sample.stop(metrics.timer(
                 "gridshed.http.requests",
                 "method",
@@ -182,16 +187,18 @@ maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
     }
 
     /** Closing a connection with unread data resets it, and a client that is still sending would lose the problem. */
-private static void discardBody(Context exchange, long maxBytes) {
-if (exchange.req().getContentLengthLong() > maxBytes) { return; }
-try {
-ByteStreams.exhaust(ByteStreams.limit(exchange.bodyInputStream(), maxBytes));
-} catch (IOException e) {
-LOG.debug("Cannot read the rest of {} {}", exchange.method(), exchange.path(), e);
-}
-}
+    private static void discardBody(Context exchange, long maxBytes) {
+        if (exchange.req().getContentLengthLong() > maxBytes) {
+            return;
+        }
+        try {
+            ByteStreams.exhaust(ByteStreams.limit(exchange.bodyInputStream(), maxBytes));
+        } catch (IOException e) {
+            LOG.debug("Cannot read the rest of {} {}", exchange.method(), exchange.path(), e);
+        }
+    }
 
-private static void sendProblem(Exception failure, Context exchange) {
+    private static void sendProblem(Exception failure, Context exchange) {
         if (exchange.res().isCommitted()) {
             // Without the final chunk, the client cannot take the truncated body for a complete one.
             LOG.warn("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());

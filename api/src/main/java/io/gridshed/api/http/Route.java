@@ -56,10 +56,19 @@ public record Route(
     }
 
     Route withHandler(Handler newHandler) {
-return new Route(method, path, requiredRole, summary, queryParameters, requestContent, maxBodyBytes, responseContent, newHandler);
-}
+        return new Route(
+                method,
+                path,
+                requiredRole,
+                summary,
+                queryParameters,
+                requestContent,
+                maxBodyBytes,
+                responseContent,
+                newHandler);
+    }
 
-public static Builder define(String method, String path, @Nullable Role requiredRole, String summary) {
+    public static Builder define(String method, String path, @Nullable Role requiredRole, String summary) {
         return new Builder(method, path, requiredRole, summary);
     }
 

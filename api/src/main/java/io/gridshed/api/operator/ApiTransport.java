@@ -21,7 +21,7 @@ import java.util.List;
 final class ApiTransport implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final long MAX_IMMEDIATE_BODY_BYTES = 64 << 10;
-private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final List<URI> nodes;
     private final String token;
@@ -94,8 +94,8 @@ private static final Duration RETRY_DELAY = Duration.ofMillis(200);
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", request.mediaType())
                 // A large body is sent only once the node has accepted the token.
-.expectContinue(request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
-.timeout(request.attemptTimeout());
+                .expectContinue(request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
+                .timeout(request.attemptTimeout());
         String key = request.idempotencyKey();
         if (key != null) {
             builder.header(Request.IDEMPOTENCY_KEY_HEADER, key);

@@ -1,15 +1,18 @@
 package io.gridshed.api.auth;
 
-import io.gridshed.api.node.SystemTimeSource;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.api.node.SystemTimeSource;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
 class AuthenticatorTest {
     private final TokenAuthority authority = new TokenAuthority("a".repeat(32).getBytes(UTF_8));
-    private final Authenticator authenticator = new Authenticator(authority, SystemTimeSource.INSTANCE, "revoked"::equals);
-    private final Principal viewer = new Principal("t-1", "night-shift", Role.VIEWER, Instant.parse("2098-01-01T00:00:00Z"));
+    private final Authenticator authenticator =
+            new Authenticator(authority, SystemTimeSource.INSTANCE, "revoked"::equals);
+    private final Principal viewer =
+            new Principal("t-1", "night-shift", Role.VIEWER, Instant.parse("2098-01-01T00:00:00Z"));
 
     @Test
     void returnsTheClaimsOfAValidToken() {
@@ -18,13 +21,17 @@ class AuthenticatorTest {
 
     @Test
     void rejectsExpiredAndRevokedTokens() {
-        assertThat(authenticator.authenticate(authority.issueToken(new Principal("t-2", "a", Role.VIEWER, Instant.EPOCH)))).isEmpty();
-        assertThat(authenticator.authenticate(authority.issueToken(new Principal("revoked", "a", Role.VIEWER, null)))).isEmpty();
+        assertThat(authenticator.authenticate(
+                        authority.issueToken(new Principal("t-2", "a", Role.VIEWER, Instant.EPOCH))))
+                .isEmpty();
+        assertThat(authenticator.authenticate(authority.issueToken(new Principal("revoked", "a", Role.VIEWER, null))))
+                .isEmpty();
     }
 
     @Test
     void rejectsATokenOfAnotherCluster() {
-        assertThat(authenticator.authenticate(new TokenAuthority("b".repeat(32).getBytes(UTF_8)).issueToken(viewer))).isEmpty();
+        assertThat(authenticator.authenticate(new TokenAuthority("b".repeat(32).getBytes(UTF_8)).issueToken(viewer)))
+                .isEmpty();
     }
 
     @Test

@@ -1,5 +1,10 @@
 package io.gridshed.api.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
@@ -13,6 +18,7 @@ import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.replication.OutcomeUnknownException;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -22,17 +28,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import org.junit.jupiter.api.TestInstance;
-import java.net.http.HttpRequest.BodyPublishers;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HttpServerTest {
@@ -46,20 +46,28 @@ class HttpServerTest {
     @BeforeAll
     void startServer(@TempDir Path dataDirectory) throws IOException {
         directory = ClusterDirectory.at(dataDirectory);
-        ClusterInitializer.initializeCluster(directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 3, 1, 0, 300).createConfigOnFreePorts());
+        ClusterInitializer.initializeCluster(
+                directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 3, 1, 0, 300).createConfigOnFreePorts());
         context = NodeContext.open(directory, "center-2");
-        server = HttpServer.start(context, Map.of(), _ -> false, List.of(
-                Route.define("POST", "/events", Role.DISPATCHER, "Echo").respondWithJson(EventRequest.class, request -> request.readJson(EventRequest.class)),
-                Route.define("GET", "/names/{name}", Role.VIEWER, "Echo").respondWithJson(String.class, request -> request.getPathParameter("name")),
-                Route.define("POST", "/unknown", Role.VIEWER, "Fail").respondWithJson(String.class, request -> {
-                    receivedKeys.add(request.getIdempotencyKey());
-                    throw new OutcomeUnknownException("no quorum");
-                }),
-                Route.define("GET", "/truncated", Role.VIEWER, "Fail late").respondWithStream(Route.CSV, (_, output) -> {
-                    output.write("device_id\na\n".getBytes(UTF_8));
-                    output.flush();
-                    throw new IllegalStateException("failure after the first row");
-                })));
+        server = HttpServer.start(
+                context,
+                Map.of(),
+                _ -> false,
+                List.of(
+                        Route.define("POST", "/events", Role.DISPATCHER, "Echo")
+                                .respondWithJson(EventRequest.class, request -> request.readJson(EventRequest.class)),
+                        Route.define("GET", "/names/{name}", Role.VIEWER, "Echo")
+                                .respondWithJson(String.class, request -> request.getPathParameter("name")),
+                        Route.define("POST", "/unknown", Role.VIEWER, "Fail").respondWithJson(String.class, request -> {
+                            receivedKeys.add(request.getIdempotencyKey());
+                            throw new OutcomeUnknownException("no quorum");
+                        }),
+                        Route.define("GET", "/truncated", Role.VIEWER, "Fail late")
+                                .respondWithStream(Route.CSV, (_, output) -> {
+                                    output.write("device_id\na\n".getBytes(UTF_8));
+                                    output.flush();
+                                    throw new IllegalStateException("failure after the first row");
+                                })));
         client = OperatorClient.connect(directory, context.config().getSiteNodes(ClusterConfig.CENTER), Duration.ZERO);
     }
 
@@ -71,25 +79,28 @@ class HttpServerTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '#', quoteCharacter = '`', value = {
-        "`` # target_mw is required",
-        "{ # The request body is not valid JSON",
-        "[] # must be one JSON object",
-        "null # must be a JSON object",
-        "{\"target_mw\": 1, \"duration_s\": 60} {} # must be one JSON object",
-        "{\"target_mw\": 1, \"target_mw\": 2} # Duplicate field 'target_mw'",
-        "{\"target_mw\": 1, \"duration_s\": 60, \"regions\": []} # unknown key 'regions'",
-        "{\"target_mw\": \"many\"} # target_mw='many' must be a JSON number",
-        "{\"target_mw\": \"NaN\", \"duration_s\": 60} # target_mw=NaN must be from 0.001 to 1000000",
-        "{\"target_mw\": -4, \"duration_s\": 60} # target_mw=-4.0 must be from",
-        "{\"target_mw\": 1} # exactly one of end and duration_s",
-        "{\"target_mw\": 1, \"duration_s\": 1.5} # must be a JSON integer",
-        "{\"target_mw\": 1, \"end\": \"2030-07-01T17:00:00\"} # must be an ISO-8601 time with a UTC offset",
-        "{\"target_mw\": 1, \"start\": \"2030-07-01T18:00:00Z\", \"end\": \"2030-07-01T17:00:00Z\"} # must be after start",
-        "{\"target_mw\": 1, \"duration_s\": 60, \"event_id\": \"a/b\"} # event_id='a/b' must be",
-        "{\"target_mw\": 1, \"duration_s\": 60, \"scope\": {\"regions\": []}} # scope.regions must have 1 to",
-        "{\"target_mw\": 1, \"duration_s\": 60, \"scope\": {\"device_types\": [\"kiln\"]}} # must be one of [\"thermostat\""
-    })
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "`` # target_mw is required",
+                "{ # The request body is not valid JSON",
+                "[] # must be one JSON object",
+                "null # must be a JSON object",
+                "{\"target_mw\": 1, \"duration_s\": 60} {} # must be one JSON object",
+                "{\"target_mw\": 1, \"target_mw\": 2} # Duplicate field 'target_mw'",
+                "{\"target_mw\": 1, \"duration_s\": 60, \"regions\": []} # unknown key 'regions'",
+                "{\"target_mw\": \"many\"} # target_mw='many' must be a JSON number",
+                "{\"target_mw\": \"NaN\", \"duration_s\": 60} # target_mw=NaN must be from 0.001 to 1000000",
+                "{\"target_mw\": -4, \"duration_s\": 60} # target_mw=-4.0 must be from",
+                "{\"target_mw\": 1} # exactly one of end and duration_s",
+                "{\"target_mw\": 1, \"duration_s\": 1.5} # must be a JSON integer",
+                "{\"target_mw\": 1, \"end\": \"2030-07-01T17:00:00\"} # must be an ISO-8601 time with a UTC offset",
+                "{\"target_mw\": 1, \"start\": \"2030-07-01T18:00:00Z\", \"end\": \"2030-07-01T17:00:00Z\"} # must be after start",
+                "{\"target_mw\": 1, \"duration_s\": 60, \"event_id\": \"a/b\"} # event_id='a/b' must be",
+                "{\"target_mw\": 1, \"duration_s\": 60, \"scope\": {\"regions\": []}} # scope.regions must have 1 to",
+                "{\"target_mw\": 1, \"duration_s\": 60, \"scope\": {\"device_types\": [\"kiln\"]}} # must be one of [\"thermostat\""
+            })
     void explainsAnInvalidBody(String body, String expectedDetail) {
         Problem problem = captureProblem(createPost(body));
 
@@ -99,20 +110,27 @@ class HttpServerTest {
 
     @Test
     void refusesAnOversizedBody() {
-        assertThat(captureProblem(createPost(" ".repeat((int) Route.MAX_JSON_BODY_BYTES + 1))).status()).isEqualTo(413);
+        assertThat(captureProblem(createPost(" ".repeat((int) Route.MAX_JSON_BODY_BYTES + 1)))
+                        .status())
+                .isEqualTo(413);
     }
 
     @Test
     void reportsUnknownPathsMethodsAndParametersAsProblems() {
-        assertThat(captureProblem(ApiRequest.of("GET", "/absent")).hasType(ProblemType.NOT_FOUND)).isTrue();
-        assertThat(captureProblem(ApiRequest.of("DELETE", "/events")).hasType(ProblemType.METHOD_NOT_ALLOWED)).isTrue();
-        assertThat(captureProblem(ApiRequest.of("GET", "/v1/node").withQuery("verbose", 1)).detail()).contains("unknown query parameter 'verbose'");
+        assertThat(captureProblem(ApiRequest.of("GET", "/absent")).hasType(ProblemType.NOT_FOUND))
+                .isTrue();
+        assertThat(captureProblem(ApiRequest.of("DELETE", "/events")).hasType(ProblemType.METHOD_NOT_ALLOWED))
+                .isTrue();
+        assertThat(captureProblem(ApiRequest.of("GET", "/v1/node").withQuery("verbose", 1))
+                        .detail())
+                .contains("unknown query parameter 'verbose'");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"a b", "a/b", "a+b", "100%", "a;b?c#d", "z\u00fcrich", "a\\b"})
     void decodesPathParameters(String name) {
-        assertThat(client.send(ApiRequest.of("GET", "/names/{}", name), String.class)).isEqualTo(name);
+        assertThat(client.send(ApiRequest.of("GET", "/names/{}", name), String.class))
+                .isEqualTo(name);
     }
 
     @Test
@@ -125,15 +143,25 @@ class HttpServerTest {
 
     @Test
     void abortsAResponseThatFailsAfterItsFirstByte() {
-        assertThatThrownBy(() -> client.openResponse(ApiRequest.of("GET", "/truncated")).readAllBytes())
+        assertThatThrownBy(() ->
+                        client.openResponse(ApiRequest.of("GET", "/truncated")).readAllBytes())
                 .isInstanceOfAny(IOException.class, ProblemException.class);
     }
 
     private static ApiRequest createPost(String body) {
-        return new ApiRequest("POST", "/events", "application/x-www-form-urlencoded", BodyPublishers.ofString(body), null, Duration.ofMinutes(1));
+        return new ApiRequest(
+                "POST",
+                "/events",
+                "application/x-www-form-urlencoded",
+                BodyPublishers.ofString(body),
+                null,
+                Duration.ofMinutes(1));
     }
 
     private Problem captureProblem(ApiRequest request) {
-        return catchThrowableOfType(ProblemException.class, () -> client.openResponse(request).close()).getProblem();
+        return catchThrowableOfType(
+                        ProblemException.class,
+                        () -> client.openResponse(request).close())
+                .getProblem();
     }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class OutboxDeliverer {
     private static final int MAX_IN_FLIGHT_COUNT = 256;
     private static final int ENROLLMENT_GROUP_SIZE = 8;
-private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final CenterReplica replica;
@@ -59,7 +59,11 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
             } else {
                 replica.awaitCondition(
                         next.isPresent() ? COMMIT_POLL_INTERVAL : IDLE_TIMEOUT,
-                        state -> isRecordDue(inFlight, next.isPresent()) || (next.isPresent() && newest != null && newest.answer().isDone() && inFlight.size() < MAX_IN_FLIGHT_COUNT)
+                        state -> isRecordDue(inFlight, next.isPresent())
+                                || (next.isPresent()
+                                        && newest != null
+                                        && newest.answer().isDone()
+                                        && inFlight.size() < MAX_IN_FLIGHT_COUNT)
                                 || (next.isEmpty()
                                         && findNextItem(state, sentSequence).isPresent()));
             }
@@ -67,12 +71,16 @@ private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
     }
 
     /** While more items wait, enrollments are recorded in groups, so that the region does not wait for each record. */
-private static boolean isRecordDue(Deque<Attempt> inFlight, boolean hasNextItem) {
-Attempt oldest = inFlight.peekFirst();
-return oldest != null && oldest.answer().isDone() && (!hasNextItem || inFlight.size() >= ENROLLMENT_GROUP_SIZE || !inFlight.stream().allMatch(attempt -> attempt.item().hasEnrolledDevices()));
-}
+    private static boolean isRecordDue(Deque<Attempt> inFlight, boolean hasNextItem) {
+        Attempt oldest = inFlight.peekFirst();
+        return oldest != null
+                && oldest.answer().isDone()
+                && (!hasNextItem
+                        || inFlight.size() >= ENROLLMENT_GROUP_SIZE
+                        || !inFlight.stream().allMatch(attempt -> attempt.item().hasEnrolledDevices()));
+    }
 
-private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
+    private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
         return replica.isLeader() && supervisor.isCellInitialized(state)
                 ? state.getOutbox().findNextItem(link.getRegion(), afterSequence)
                 : Optional.empty();
@@ -97,22 +105,26 @@ private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence)
                 "region=%s was rebuilt during a delivery",
                 link.getRegion());
         // An enrollment is built outside the lock, which the entries of an import need. A record that changes meanwhile
-// is sent again by a later item.
-RegistryChange change = item.hasEnrolledDevices() ? replica.read(state -> state).createChange(item) : replica.read(state -> state.createChange(item));
+        // is sent again by a later item.
+        RegistryChange change = item.hasEnrolledDevices()
+                ? replica.read(state -> state).createChange(item)
+                : replica.read(state -> state.createChange(item));
         CompletableFuture<ControlResult> answer = link.applyChange(change);
         var _ = answer.whenComplete((_, _) -> replica.signalChange());
         return new Attempt(item, cellId, answer);
     }
 
     /** Records the answered attempts at the head of {@code inFlight} in one entry, up to and including a release. */
-private void recordDeliveries(Deque<Attempt> inFlight) {
-Attempt attempt;
-ControlResult result;
-do {
-attempt = inFlight.removeFirst();
-result = Futures.join(attempt.answer());
-RejectedChangeException.checkAccepted(link.getRegion(), result);
-} while (!attempt.item().getChange().hasReleaseDevices() && !inFlight.isEmpty() && inFlight.getFirst().answer().isDone());
+    private void recordDeliveries(Deque<Attempt> inFlight) {
+        Attempt attempt;
+        ControlResult result;
+        do {
+            attempt = inFlight.removeFirst();
+            result = Futures.join(attempt.answer());
+            RejectedChangeException.checkAccepted(link.getRegion(), result);
+        } while (!attempt.item().getChange().hasReleaseDevices()
+                && !inFlight.isEmpty()
+                && inFlight.getFirst().answer().isDone());
         OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
                 .setRegion(link.getRegion())
                 .setCellId(attempt.cellId())

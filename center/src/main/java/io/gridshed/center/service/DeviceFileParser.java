@@ -1,7 +1,6 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvReader.Column;
@@ -148,8 +147,8 @@ final class DeviceFileParser {
 
     private static String checkIdentifier(Column column, String text) {
         // A char takes at most 3 bytes, so a short text needs no encoding.
-boolean isTooLong = text.length() * 3 > DeviceIdTable.MAX_ID_BYTES && !DeviceIdTable.isValidId(text);
-if (isTooLong || CONTROL_CHARACTER.matchesAnyOf(text)) {
+        boolean isTooLong = text.length() * 3 > DeviceIdTable.MAX_ID_BYTES && !DeviceIdTable.isValidId(text);
+        if (isTooLong || CONTROL_CHARACTER.matchesAnyOf(text)) {
             throw column.createError(
                     "must have at most " + DeviceIdTable.MAX_ID_BYTES + " bytes and no control character");
         }

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -49,7 +48,7 @@ public final class DeviceImporter {
 
     private record AuditDetail(String fileName, long newCount, long updatedCount) {}
 
-DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
+    DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
         this.context = context;
         this.settings = settings;
         this.replica = replica;
@@ -106,7 +105,10 @@ DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica repli
             String requestId = runner.recordAction(
                     principal,
                     "import_devices",
-                    new AuditDetail(fileName, staged.getRowCount(DeviceFileParser.Change.NEW), staged.getRowCount(DeviceFileParser.Change.UPDATED)));
+                    new AuditDetail(
+                            fileName,
+                            staged.getRowCount(DeviceFileParser.Change.NEW),
+                            staged.getRowCount(DeviceFileParser.Change.UPDATED)));
             try {
                 commitBatches(requestId);
             } catch (LogUnavailableException | OutcomeUnknownException e) {

@@ -18,7 +18,6 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
-
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
@@ -46,8 +45,8 @@ public final class DeviceService {
 
     public DeviceDetails getDevice(String deviceId) {
         DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
-int index = getDeviceIndex(directory, deviceId);
-DeviceDirectory.Location location = directory.getLocation(index);
+        int index = getDeviceIndex(directory, deviceId);
+        DeviceDirectory.Location location = directory.getLocation(index);
         DeviceDetails.Enrollment enrollment = switch (location.ownership()) {
             case DEVICE_OWNERSHIP_RELEASING -> DeviceDetails.Enrollment.RELEASING;
             case DEVICE_OWNERSHIP_REMOVED -> DeviceDetails.Enrollment.REMOVED;

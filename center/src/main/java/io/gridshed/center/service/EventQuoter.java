@@ -1,7 +1,5 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.device.DeviceField;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,6 +25,7 @@ import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.dispatch.SupplyCurve;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
@@ -161,7 +160,8 @@ final class EventQuoter {
         DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
         List<String> errors = new ArrayList<>();
         for (var field : List.of(
-                Map.entry("scope.substations", directory.matchLabels(DeviceField.SUBSTATION, scope.getSubstationsList())),
+                Map.entry(
+                        "scope.substations", directory.matchLabels(DeviceField.SUBSTATION, scope.getSubstationsList())),
                 Map.entry("scope.feeders", directory.matchLabels(DeviceField.FEEDER, scope.getFeedersList())))) {
             DeviceDirectory.LabelMatch match = field.getValue();
             if (!match.unknownLabels().isEmpty()) {

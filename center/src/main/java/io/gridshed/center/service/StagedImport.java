@@ -1,15 +1,12 @@
 package io.gridshed.center.service;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.region.proto.DeviceRecord;
-import com.google.common.io.ByteStreams;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -17,6 +14,8 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +31,7 @@ final class StagedImport implements Closeable {
     private final SeekableByteChannel file;
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
     private final Deque<Integer> batchSizes = new ArrayDeque<>();
-private final Map<String, Long> rowCountByRegion = new TreeMap<>();
+    private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
 
     private static final class PartialBatch {
@@ -73,10 +72,12 @@ private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     }
 
     Optional<DeviceBatch> readNextBatch() throws IOException {
-        if (batchSizes.isEmpty()) { return Optional.empty(); }
-byte[] batch = new byte[batchSizes.removeFirst()];
-ByteStreams.readFully(Channels.newInputStream(file), batch);
-return Optional.of(DeviceBatch.parseFrom(batch));
+        if (batchSizes.isEmpty()) {
+            return Optional.empty();
+        }
+        byte[] batch = new byte[batchSizes.removeFirst()];
+        ByteStreams.readFully(Channels.newInputStream(file), batch);
+        return Optional.of(DeviceBatch.parseFrom(batch));
     }
 
     long getRowCount() {
@@ -106,8 +107,12 @@ return Optional.of(DeviceBatch.parseFrom(batch));
     }
 
     private void writeBatch(String region) throws IOException {
-        byte[] batch = requireNonNull(partialBatches.remove(region)).batch.setRegion(region).build().toByteArray();
-Channels.newOutputStream(file).write(batch);
-batchSizes.add(batch.length);
+        byte[] batch = requireNonNull(partialBatches.remove(region))
+                .batch
+                .setRegion(region)
+                .build()
+                .toByteArray();
+        Channels.newOutputStream(file).write(batch);
+        batchSizes.add(batch.length);
     }
 }

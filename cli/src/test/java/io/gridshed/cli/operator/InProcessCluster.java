@@ -1,7 +1,12 @@
 package io.gridshed.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
@@ -12,6 +17,7 @@ import io.gridshed.api.node.NodeContext;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
 import io.gridshed.region.RegionNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -24,12 +30,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import com.google.common.collect.ObjectArrays;
-import java.io.Closeable;
 import picocli.CommandLine;
 
 /** A center and two regions of one real node each, in this process, with the CLI and curl as clients. */
@@ -50,10 +50,16 @@ final class InProcessCluster implements Closeable {
     InProcessCluster(Path dataDirectory) throws IOException {
         this.dataDirectory = dataDirectory;
         directory = ClusterDirectory.at(dataDirectory);
-        ClusterConfig layout = new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+        ClusterConfig layout =
+                new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
         // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
         JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
-        config = new ClusterConfig(layout.formatVersion(), layout.readingIntervalS(), layout.regions(), layout.nodes(), Map.of("center", timeouts));
+        config = new ClusterConfig(
+                layout.formatVersion(),
+                layout.readingIntervalS(),
+                layout.regions(),
+                layout.nodes(),
+                Map.of("center", timeouts));
         ClusterInitializer.initializeCluster(directory, config);
         for (String site : config.getSiteNames().reversed()) {
             startSite(site);
@@ -66,7 +72,8 @@ final class InProcessCluster implements Closeable {
         nodes.put(site, closer);
         NodeContext context = NodeContext.open(directory, site + "-1");
         closer.register(context::close);
-        closer.register(context.node().isCenter() ? CenterNode.start(context)::close : RegionNode.start(context)::close);
+        closer.register(
+                context.node().isCenter() ? CenterNode.start(context)::close : RegionNode.start(context)::close);
     }
 
     void stopSite(String site) throws IOException {
@@ -84,7 +91,8 @@ final class InProcessCluster implements Closeable {
         arguments.addAll(List.of("--data-dir", dataDirectory.toString()));
         var out = new StringWriter();
         var err = new StringWriter();
-        CommandLine commandLine = Main.createCommandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err, true));
+        CommandLine commandLine =
+                Main.createCommandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err, true));
         return new Output(commandLine.execute(arguments.toArray(String[]::new)), out.toString(), err.toString());
     }
 
@@ -99,8 +107,19 @@ final class InProcessCluster implements Closeable {
     Output runCurl(String path, String... options) throws IOException, InterruptedException {
         Path body = Files.createTempFile(dataDirectory, "response", ".txt");
         List<String> command = new ArrayList<>(List.of(
-                "curl", "--silent", "--show-error", "--noproxy", "*", "--max-time", "60", "--write-out", "%{http_code}", "--output", body.toString(),
-                "--cacert", directory.getSecrets().getAuthorityCertificateFile().toString(),
+                "curl",
+                "--silent",
+                "--show-error",
+                "--noproxy",
+                "*",
+                "--max-time",
+                "60",
+                "--write-out",
+                "%{http_code}",
+                "--output",
+                body.toString(),
+                "--cacert",
+                directory.getSecrets().getAuthorityCertificateFile().toString(),
                 config.getNode("center-1").getOperatorUri() + path));
         command.addAll(List.of(options));
         Process curl = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -1,5 +1,9 @@
 package io.gridshed.cli.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.cluster.ClusterInitializer;
@@ -12,6 +16,7 @@ import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.BootstrapNodes;
 import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.operator.InProcessCluster.Output;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -32,16 +37,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import io.gridshed.cli.operator.InProcessCluster.Output;
-import org.junit.jupiter.api.TestInstance;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 /** Uses a real center and real regions as an operator does. Each test has its own events and devices. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -70,13 +70,23 @@ class OperatorEndToEndTest {
 
         assertThat(cluster.runCurl("/v1/events", "-d", event).exitStatus()).isEqualTo(401);
         assertThat(cluster.runCurl("/v1/events/curl", "-H", token).exitStatus()).isEqualTo(404);
-        assertThat(cluster.runCurl("/v1/events/%zz", "-H", token).parseJson().get("status").asInt()).isEqualTo(400);
+        assertThat(cluster.runCurl("/v1/events/%zz", "-H", token)
+                        .parseJson()
+                        .get("status")
+                        .asInt())
+                .isEqualTo(400);
         Output created = cluster.runCurl("/v1/events", creation);
         assertThat(created.parseJson().get("outcome").asText()).isEqualTo("acknowledged");
         assertThat(cluster.runCurl("/v1/events", creation)).isEqualTo(created);
-        assertThat(cluster.runCurl("/v1/cancel-all", "-H", token, "-H", "Idempotency-Key: curl-1", "-X", "POST").exitStatus()).isEqualTo(422);
-        assertThat(cluster.runCurl("/v1/events/curl", "-H", token, "-X", "PATCH", "-d", "{\"target_mw\": 1}").exitStatus()).isEqualTo(200);
-        assertThat(cluster.runCurl("/v1/events/curl/cancel", "-H", token, "-X", "POST").exitStatus()).isEqualTo(200);
+        assertThat(cluster.runCurl("/v1/cancel-all", "-H", token, "-H", "Idempotency-Key: curl-1", "-X", "POST")
+                        .exitStatus())
+                .isEqualTo(422);
+        assertThat(cluster.runCurl("/v1/events/curl", "-H", token, "-X", "PATCH", "-d", "{\"target_mw\": 1}")
+                        .exitStatus())
+                .isEqualTo(200);
+        assertThat(cluster.runCurl("/v1/events/curl/cancel", "-H", token, "-X", "POST")
+                        .exitStatus())
+                .isEqualTo(200);
         Output lateAmend = cluster.runCurl("/v1/events/curl", "-H", token, "-X", "PATCH", "-d", "{\"target_mw\": 3}");
 
         assertThat(lateAmend.exitStatus()).isEqualTo(409);
@@ -88,32 +98,46 @@ class OperatorEndToEndTest {
 
     @Test
     void guardsCreatesListsAndCancelsEventsFromTheCli() throws IOException {
-        assertThat(cluster.runCli("event preview --target-mw 5 --duration 9h").out()).contains("SHORTFALL", "lasts 9.0 hours");
+        assertThat(cluster.runCli("event preview --target-mw 5 --duration 9h").out())
+                .contains("SHORTFALL", "lasts 9.0 hours");
         Output guarded = cluster.runCli("event create --target-mw 5 --duration 1h");
         assertThat(guarded.exitStatus()).isEqualTo(1);
         assertThat(guarded.out()).contains("--confirm");
-        assertThat(cluster.runCli("event create --target-mw 5 --duration 1h --region atlantis").exitStatus()).isEqualTo(2);
-        assertThat(cluster.runCli("event create --target-mw 5 --duration 1h --confirm --feeder absent").out()).contains("No enrolled device has scope.feeders=[absent]");
+        assertThat(cluster.runCli("event create --target-mw 5 --duration 1h --region atlantis")
+                        .exitStatus())
+                .isEqualTo(2);
+        assertThat(cluster.runCli("event create --target-mw 5 --duration 1h --confirm --feeder absent")
+                        .out())
+                .contains("No enrolled device has scope.feeders=[absent]");
 
         cluster.runForJson("event create --target-mw 5 --duration 1h --confirm --event-id first --region north");
-        cluster.runForJson("event create --target-mw 5 --duration 1h --confirm --event-id second --start 2090-07-01T17:00-05:00");
+        cluster.runForJson(
+                "event create --target-mw 5 --duration 1h --confirm --event-id second --start 2090-07-01T17:00-05:00");
         cluster.runForJson("event amend second --target-mw 4");
-        assertThat(cluster.runCli("event status second --rounds").out()).contains("scheduled", "4.000", "2090-07-01T23:06:00Z");
+        assertThat(cluster.runCli("event status second --rounds").out())
+                .contains("scheduled", "4.000", "2090-07-01T23:06:00Z");
         cluster.runForJson("event cancel-all");
 
         assertThat(cluster.runForJson("event list").findValuesAsText("state")).containsOnly("cancelled");
         try (var client = OperatorClient.connect(cluster.directory, ClusterConfig.CENTER)) {
             Page<EventSummary> page = client.listEvents(new PageRequest(null, 1));
             assertThat(page.items().getFirst().eventId()).isEqualTo("second");
-            assertThat(client.listEvents(new PageRequest(page.nextCursor(), 1)).items().getFirst().eventId()).isEqualTo("first");
+            assertThat(client.listEvents(new PageRequest(page.nextCursor(), 1))
+                            .items()
+                            .getFirst()
+                            .eventId())
+                    .isEqualTo("first");
         }
     }
 
     @Test
     void refusesADefectiveFileWholeEvenWhileItIsStillUploading() throws IOException {
-        String rows = IntStream.range(0, 100_000).mapToObj(number -> "bulk-" + number + ",north,thermostat,1.5,\n").collect(Collectors.joining());
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(number -> "bulk-" + number + ",north,thermostat,1.5,\n")
+                .collect(Collectors.joining());
 
-        assertThat(importFile(HEADER + "bulk-x,nort,battery,5,\n" + rows).err()).contains("devices.csv, line 2: region='nort' is not one of [north, south]");
+        assertThat(importFile(HEADER + "bulk-x,nort,battery,5,\n" + rows).err())
+                .contains("devices.csv, line 2: region='nort' is not one of [north, south]");
         Output duplicate = importFile(HEADER + rows + "bulk-7,south,battery,5,\n");
 
         assertThat(duplicate.exitStatus()).isEqualTo(2);
@@ -124,11 +148,15 @@ class OperatorEndToEndTest {
     @Test
     void updatesDevicesAndKeepsTheColumnsThatAFileLacks() throws IOException {
         importFile(HEADER + "u1,north,thermostat,1.5,home-u\nu2,south,battery,5,\n");
-        String update = "Export of July\nDevice ID;Region;Device Type;Rated kW\nu1;North;Thermostat;2,5\nu2;south;battery;5\nu3;south;EV charger;7\n";
+        String update =
+                "Export of July\nDevice ID;Region;Device Type;Rated kW\nu1;North;Thermostat;2,5\nu2;south;battery;5\nu3;south;EV charger;7\n";
 
         JsonNode dryRun = importFile(update, "--dry-run").parseJson();
-        assertThat(Stream.of("new_count", "updated_count", "unchanged_count").map(key -> dryRun.get(key).asInt())).containsExactly(1, 1, 1);
-        assertThat(cluster.runForJson("device show u1").get("rated_kw").asDouble()).isEqualTo(1.5);
+        assertThat(Stream.of("new_count", "updated_count", "unchanged_count")
+                        .map(key -> dryRun.get(key).asInt()))
+                .containsExactly(1, 1, 1);
+        assertThat(cluster.runForJson("device show u1").get("rated_kw").asDouble())
+                .isEqualTo(1.5);
         assertThat(importFile(update).exitStatus()).isZero();
 
         JsonNode device = cluster.runForJson("device show u1 --site north");
@@ -140,7 +168,9 @@ class OperatorEndToEndTest {
     @Test
     void movesADeviceWithItsExemptionThenRotatesItsKeyAndRemovesIt() throws IOException {
         importFile(HEADER + "m/1,north,thermostat,1.5,home-m\n");
-        String exemptionId = cluster.runForJson("device exempt --home home-m --reason oxygen").get("exemption_id").asText();
+        String exemptionId = cluster.runForJson("device exempt --home home-m --reason oxygen")
+                .get("exemption_id")
+                .asText();
 
         cluster.runForJson("device move m/1 --to south");
         assertThat(cluster.runCli("device show m/1").out()).contains("south", exemptionId + ", oxygen");
@@ -151,12 +181,21 @@ class OperatorEndToEndTest {
         cluster.runForJson("device rotate-key m/1");
         byte[] key = new DeviceKeyDeriver(cluster.directory.getSecrets().readDeviceSecret()).deriveKey("m/1", 1);
         Path credentials = workDirectory.resolve("credentials.csv");
-        assertThat(cluster.runCli("device credentials m/1 --output", credentials).exitStatus()).isZero();
-        assertThat(credentials).content().contains("m/1," + HexFormat.of().formatHex(key) + "," + BootstrapNodes.createNodeList(cluster.config, "south"));
-        assertThat(cluster.runForJson("device show m/1 --site south").get("key_generation").asInt()).isEqualTo(1);
+        assertThat(cluster.runCli("device credentials m/1 --output", credentials)
+                        .exitStatus())
+                .isZero();
+        assertThat(credentials)
+                .content()
+                .contains("m/1," + HexFormat.of().formatHex(key) + ","
+                        + BootstrapNodes.createNodeList(cluster.config, "south"));
+        assertThat(cluster.runForJson("device show m/1 --site south")
+                        .get("key_generation")
+                        .asInt())
+                .isEqualTo(1);
 
         cluster.runForJson("device remove m/1");
-        assertThat(cluster.runForJson("device show m/1").get("enrollment").asText()).isEqualTo("removed");
+        assertThat(cluster.runForJson("device show m/1").get("enrollment").asText())
+                .isEqualTo("removed");
         assertThat(cluster.runCli("device credentials").out()).doesNotContain("m/1");
     }
 
@@ -173,19 +212,25 @@ class OperatorEndToEndTest {
         cluster.runForJson("event create --target-mw 4 --duration 1h --confirm --event-id local");
         cluster.stopSite(ClusterConfig.CENTER);
         cluster.runForJson("event cancel local --site south");
-        String exemptionId = cluster.runForJson("device exempt l1 --site south").get("exemption_id").asText();
+        String exemptionId = cluster.runForJson("device exempt l1 --site south")
+                .get("exemption_id")
+                .asText();
         cluster.startSite(ClusterConfig.CENTER);
         cluster.awaitRegions();
 
-        await().atMost(InProcessCluster.TIMEOUT).until(() -> cluster.runCli("exemption list").out().contains(exemptionId));
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("exemption list").out().contains(exemptionId));
         JsonNode amendment = cluster.runForJson("event amend local --target-mw 2");
 
         assertThat(amendment.get("refused_regions").toString()).isEqualTo("[\"south\"]");
         assertThat(amendment.at("/event/shares_mw/north").asDouble()).isEqualTo(1);
         assertThat(cluster.runCli("audit list").out()).containsPattern("south +admin +cancel_event +no +local");
-        String newestHash = cluster.runForJson("audit verify").get("newest_hash").asText();
-        assertThat(cluster.runCli("audit verify --expected-hash", newestHash).exitStatus()).isZero();
-        assertThat(cluster.runCli("audit verify --expected-hash 00").exitStatus()).isEqualTo(1);
+        String newestHash =
+                cluster.runForJson("audit verify").get("newest_hash").asText();
+        assertThat(cluster.runCli("audit verify --expected-hash", newestHash).exitStatus())
+                .isZero();
+        assertThat(cluster.runCli("audit verify --expected-hash 00").exitStatus())
+                .isEqualTo(1);
         cluster.runForJson("event cancel local");
     }
 
@@ -194,13 +239,15 @@ class OperatorEndToEndTest {
         importFile(HEADER + "r1,north,thermostat,1.5,\n");
         cluster.runForJson("device opt-out r1");
         long oldEpoch = cluster.runForJson("device show r1").at("/live/epoch").asLong();
-        assertThat(cluster.runCli("region rebuild north --old-nodes-retired").out()).contains("Only an empty cell");
+        assertThat(cluster.runCli("region rebuild north --old-nodes-retired").out())
+                .contains("Only an empty cell");
         cluster.stopSite("north");
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory("north-1"));
         ClusterInitializer.createLogs(cluster.directory, cluster.config, "north");
         cluster.startSite("north");
 
-        await().atMost(InProcessCluster.TIMEOUT).until(() -> cluster.runCli("region status").out().contains("needs_rebuild"));
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("region status").out().contains("needs_rebuild"));
         cluster.runForJson("region rebuild north --old-nodes-retired");
         cluster.awaitRegions();
 
@@ -212,14 +259,19 @@ class OperatorEndToEndTest {
     @Test
     void rejectsARevokedTokenAtTheCenterAndInARegion() throws IOException {
         JsonNode token = cluster.runForJson("token create leaver --role dispatcher");
-        Path tokenFile = Files.writeString(workDirectory.resolve("leaver.token"), token.get("token").asText());
+        Path tokenFile = Files.writeString(
+                workDirectory.resolve("leaver.token"), token.get("token").asText());
         cluster.runForJson("event list --site north --token-file", tokenFile);
 
         cluster.runForJson("token revoke", token.get("token_id").asText());
 
         assertThat(cluster.runCli("event list --token-file", tokenFile).err()).contains("was revoked");
-        assertThat(cluster.runCli("event list --site north --token-file", tokenFile).err()).contains("was revoked");
-        assertThat(cluster.runCli("token list").out()).containsPattern("leaver +dispatcher +- +yes").doesNotContain("gs1.");
+        assertThat(cluster.runCli("event list --site north --token-file", tokenFile)
+                        .err())
+                .contains("was revoked");
+        assertThat(cluster.runCli("token list").out())
+                .containsPattern("leaver +dispatcher +- +yes")
+                .doesNotContain("gs1.");
         assertThat(cluster.runCli("token revoke initial").out()).contains("cannot revoke itself");
     }
 
@@ -243,23 +295,32 @@ class OperatorEndToEndTest {
     void refusesEveryRouteToTheRolesBelowItsOwn(String site) throws IOException {
         Map<Role, String> lowerTokens = Map.of(
                 Role.VIEWER, "not-a-token",
-                Role.DISPATCHER, cluster.runCli("token create lower --role viewer").out().strip(),
-                Role.ADMINISTRATOR, cluster.runCli("token create lower --role dispatcher").out().strip());
+                Role.DISPATCHER,
+                        cluster.runCli("token create lower --role viewer").out().strip(),
+                Role.ADMINISTRATOR,
+                        cluster.runCli("token create lower --role dispatcher")
+                                .out()
+                                .strip());
         Set<String> publicPaths = new TreeSet<>();
         Set<String> viewerChanges = new TreeSet<>();
         for (var path : fetchOpenApi(site).get("paths").properties()) {
             for (var operation : path.getValue().properties()) {
-                String roleName = operation.getValue().at("/security/0/bearer/0").asText();
+                String roleName =
+                        operation.getValue().at("/security/0/bearer/0").asText();
                 if (roleName.isEmpty()) {
                     publicPaths.add(path.getKey());
                     continue;
                 }
                 Role role = Role.valueOf(roleName.toUpperCase(Locale.ROOT));
-                var request = ApiRequest.of(operation.getKey().toUpperCase(Locale.ROOT), path.getKey().replaceAll("\\{\\w+}", "1"));
+                var request = ApiRequest.of(
+                        operation.getKey().toUpperCase(Locale.ROOT),
+                        path.getKey().replaceAll("\\{\\w+}", "1"));
                 if (role == Role.VIEWER && !request.method().equals("GET")) {
                     viewerChanges.add(path.getKey());
                 }
-                assertThat(getErrorStatus(site, lowerTokens.get(role), request)).as("%s", request).isEqualTo(role == Role.VIEWER ? 401 : 403);
+                assertThat(getErrorStatus(site, lowerTokens.get(role), request))
+                        .as("%s", request)
+                        .isEqualTo(role == Role.VIEWER ? 401 : 403);
             }
         }
         assertThat(publicPaths).containsExactly("/health/live", "/health/ready", "/v1/openapi.json");
@@ -268,8 +329,13 @@ class OperatorEndToEndTest {
 
     private int getErrorStatus(String site, String token, ApiRequest request) {
         List<URI> nodes = List.of(cluster.config.getNode(site + "-1").getOperatorUri());
-        try (var client = new OperatorClient(nodes, cluster.directory.getSecrets().getAuthorityCertificateFile(), token, Duration.ZERO)) {
-            return catchThrowableOfType(ProblemException.class, () -> client.openResponse(request).close()).getProblem().status();
+        try (var client = new OperatorClient(
+                nodes, cluster.directory.getSecrets().getAuthorityCertificateFile(), token, Duration.ZERO)) {
+            return catchThrowableOfType(
+                            ProblemException.class,
+                            () -> client.openResponse(request).close())
+                    .getProblem()
+                    .status();
         }
     }
 
@@ -281,6 +347,9 @@ class OperatorEndToEndTest {
 
     private Output importFile(String content, String... options) throws IOException {
         Path file = Files.writeString(workDirectory.resolve("devices.csv"), content);
-        return cluster.runCli("device import --json", Stream.concat(Stream.of(file.toString()), Arrays.stream(options)).toArray());
+        return cluster.runCli(
+                "device import --json",
+                Stream.concat(Stream.of(file.toString()), Arrays.stream(options))
+                        .toArray());
     }
 }

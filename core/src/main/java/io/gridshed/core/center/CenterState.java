@@ -9,7 +9,6 @@ import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
-
 import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -120,7 +118,7 @@ public final class CenterState {
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {
-        
+
         SnapshotHeader header = SnapshotHeader.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setLastEpoch(cells.getLastEpoch())
@@ -152,7 +150,7 @@ public final class CenterState {
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
             }
             case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
-case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
+            case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
             case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());

@@ -1,7 +1,8 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.center.proto.DeviceOwnership;
+import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
+import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
@@ -10,6 +11,7 @@ import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -18,9 +20,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
-
-import com.google.common.collect.Streams;
-import io.gridshed.core.region.proto.SnapshotPart;
 
 /**
  * Every device that was ever enrolled, with its record and its location, in primitive columns.
@@ -83,7 +82,9 @@ public final class DeviceDirectory {
     /** Returns the region in which the device is or will be, or the empty string if it is or will be removed. */
     public String getFinalRegion(int index) {
         Location location = getLocation(index);
-        return location.ownership() == DeviceOwnership.DEVICE_OWNERSHIP_OWNED ? location.region() : location.destinationRegion();
+        return location.ownership() == DeviceOwnership.DEVICE_OWNERSHIP_OWNED
+                ? location.region()
+                : location.destinationRegion();
     }
 
     /** Scans for the devices whose home, substation or feeder is one of {@code names}. */
@@ -96,7 +97,10 @@ public final class DeviceDirectory {
         }
         return new LabelMatch(
                 regions,
-                names.stream().filter(name -> !RoaringBitmap.intersects(matchedValues, table.findNameValues(field, List.of(name)))).toList());
+                names.stream()
+                        .filter(name ->
+                                !RoaringBitmap.intersects(matchedValues, table.findNameValues(field, List.of(name))))
+                        .toList());
     }
 
     public String getRegion(int index) {
@@ -148,9 +152,13 @@ public final class DeviceDirectory {
         IntColumn indexes = locationIndexes.createSnapshot();
         int deviceCount = getDeviceCount();
         return Streams.concat(
-                table.captureParts().map(part -> SnapshotRecord.newBuilder().setDevicePage(part).build()),
+                table.captureParts()
+                        .map(part ->
+                                SnapshotRecord.newBuilder().setDevicePage(part).build()),
                 IntStream.range(0, locations.size())
-                        .mapToObj(locationIndex -> SnapshotRecord.newBuilder().setDeviceGroup(createGroup(locationIndex, indexes, deviceCount)).build()));
+                        .mapToObj(locationIndex -> SnapshotRecord.newBuilder()
+                                .setDeviceGroup(createGroup(locationIndex, indexes, deviceCount))
+                                .build()));
     }
 
     void restorePage(SnapshotPart page) {
@@ -170,7 +178,9 @@ public final class DeviceDirectory {
 
     private DeviceGroup createGroup(int locationIndex, IntColumn indexes, int deviceCount) {
         var devices = new RoaringBitmap();
-        IntStream.range(0, deviceCount).filter(index -> indexes.getValue(index) == locationIndex).forEach(devices::add);
+        IntStream.range(0, deviceCount)
+                .filter(index -> indexes.getValue(index) == locationIndex)
+                .forEach(devices::add);
         Location location = locations.get(locationIndex);
         return DeviceGroup.newBuilder()
                 .setRegion(location.region())

@@ -68,11 +68,11 @@ public final class Outbox {
     }
 
     /** Removes the items of {@code region} up to {@code sequence}, and returns the one with it, unless it has left. */
-Optional<OutboxItem> removeItemsUpTo(String region, long sequence) {
-Optional<OutboxItem> last = Optional.ofNullable(getItems(region).get(sequence));
-getItems(region).headMap(sequence, true).clear();
-return last;
-}
+    Optional<OutboxItem> removeItemsUpTo(String region, long sequence) {
+        Optional<OutboxItem> last = Optional.ofNullable(getItems(region).get(sequence));
+        getItems(region).headMap(sequence, true).clear();
+        return last;
+    }
 
     void removeItems(String region, Predicate<OutboxItem> filter) {
         getItems(region).values().removeIf(filter);

@@ -1,11 +1,10 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.DeviceField;
-
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -104,7 +103,8 @@ public final class RestrictionTable {
         }
         Restriction restriction = record.getRestriction();
         putRestriction(record.toBuilder().setIsRemoved(true).build());
-        Set<String> regions = findRegions(restriction, directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList()));
+        Set<String> regions =
+                findRegions(restriction, directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList()));
         for (String region : cells.getRegions()) {
             outbox.addChange(
                     region,

@@ -1,5 +1,8 @@
 package io.gridshed.core.center;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.AuditRecord;
@@ -20,12 +23,13 @@ import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class CenterEventsTest {
     private static final long HOUR_MILLIS = 3_600_000;
-    private static final GuardLimits LIMITS = GuardLimits.newBuilder().setMaxCapacityFactor(2).setMaxDurationMillis(8 * HOUR_MILLIS).build();
+    private static final GuardLimits LIMITS = GuardLimits.newBuilder()
+            .setMaxCapacityFactor(2)
+            .setMaxDurationMillis(8 * HOUR_MILLIS)
+            .build();
 
     private final CenterFixture center = new CenterFixture();
 
@@ -35,7 +39,8 @@ class CenterEventsTest {
 
         assertThat(getShares()).isEqualTo(Map.of("north", 150L, "south", 50L));
         center.deliverEvents("north");
-        assertThat(center.getProgress(decision)).isEqualTo(new DeliveryProgress(List.of("north"), List.of("south"), List.of()));
+        assertThat(center.getProgress(decision))
+                .isEqualTo(new DeliveryProgress(List.of("north"), List.of("south"), List.of()));
         center.restoreFromSnapshot();
         center.deliverEvents("south");
         assertThat(center.getProgress(decision).effectiveRegions()).containsExactly("north", "south");
@@ -46,22 +51,27 @@ class CenterEventsTest {
     void keepsARefusalWhenTheRequestIsReplayedAfterTheRegionReturns() {
         CreateEvent.Builder creation = createEvent(100).addUnreachableRegions("west");
         creation.getEventBuilder().addAllNamedRegions(CenterFixture.REGIONS);
-        Decision refusal = center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(creation));
+        Decision refusal =
+                center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(creation));
         center.restoreFromSnapshot();
 
-        Decision replay = center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(createEvent(100)));
+        Decision replay =
+                center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(createEvent(100)));
 
         assertThat(refusal.getRefusedRegionsList()).containsExactly("west");
         assertThat(replay).isEqualTo(refusal).matches(Decision::hasRefusal);
         assertThat(center.state.getEvents().listEvents()).isEmpty();
-        assertThat(center.state.getAuditLog().listRecords(0, 10)).singleElement().matches(record -> record.getRefusal().contains("west"));
+        assertThat(center.state.getAuditLog().listRecords(0, 10))
+                .singleElement()
+                .matches(record -> record.getRefusal().contains("west"));
     }
 
     @Test
     void runsAnEventForAllRegionsInTheReachableOnes() {
         Decision decision = submit(createEvent(100).addUnreachableRegions("west"));
 
-        assertThat(center.getProgress(decision)).isEqualTo(new DeliveryProgress(List.of(), List.of("north", "south"), List.of("west")));
+        assertThat(center.getProgress(decision))
+                .isEqualTo(new DeliveryProgress(List.of(), List.of("north", "south"), List.of("west")));
     }
 
     @Test
@@ -69,7 +79,9 @@ class CenterEventsTest {
         submit(createEvent(100));
         Decision cancel = cancel(0);
 
-        assertThat(center.state.getEvents().listDeliveries()).hasSize(2).allMatch(delivery -> delivery.spec().getIsCancelled());
+        assertThat(center.state.getEvents().listDeliveries())
+                .hasSize(2)
+                .allMatch(delivery -> delivery.spec().getIsCancelled());
         assertThat(amend(50).getRefusal().getDetail()).contains("is cancelled");
         center.deliverEvents("north");
         assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("south");
@@ -98,8 +110,11 @@ class CenterEventsTest {
         center.deliverEvents("north", "south");
 
         assertThat(getShares()).isEqualTo(Map.of("north", 300L, "south", 50L));
-        assertThat(center.getProgress(amendment)).isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
-        assertThat(center.state.getAuditLog().listRecords(0, 10)).extracting(AuditRecord::getSite).containsExactly("center", "south", "center");
+        assertThat(center.getProgress(amendment))
+                .isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
+        assertThat(center.state.getAuditLog().listRecords(0, 10))
+                .extracting(AuditRecord::getSite)
+                .containsExactly("center", "south", "center");
     }
 
     @Test
@@ -111,7 +126,8 @@ class CenterEventsTest {
         Decision amendment = amend(100);
         center.deliverEvents("north", "south");
 
-        assertThat(center.getProgress(amendment)).isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
+        assertThat(center.getProgress(amendment))
+                .isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
     }
 
     @Test
@@ -130,7 +146,8 @@ class CenterEventsTest {
         CreateEvent.Builder longEvent = createEvent(100);
         longEvent.getEventBuilder().setEndMillis(center.nowMillis + 9 * HOUR_MILLIS);
 
-        assertThat(submit(createEvent(801)).getRefusal().getReason()).isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
+        assertThat(submit(createEvent(801)).getRefusal().getReason())
+                .isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
         assertThat(submit(longEvent).getRefusal().getDetail()).contains("lasts 9.0 hours");
         assertThat(submit(createEvent(5000).clearGuardLimits()).hasRefusal()).isFalse();
         assertThat(amend(4000).hasRefusal()).isFalse();
@@ -150,7 +167,14 @@ class CenterEventsTest {
     void detectsAChangedAuditRecordInASnapshot() {
         submit(createEvent(100));
         var restored = new CenterState(new ResultVersionChains());
-        SnapshotRecord.Builder changed = center.state.captureSnapshot().filter(SnapshotRecord::hasAuditRecord).findFirst().orElseThrow().toBuilder();
+        SnapshotRecord.Builder changed =
+                center
+                        .state
+                        .captureSnapshot()
+                        .filter(SnapshotRecord::hasAuditRecord)
+                        .findFirst()
+                        .orElseThrow()
+                        .toBuilder();
         changed.getAuditRecordBuilder().setPrincipal("another");
 
         assertThatThrownBy(() -> restored.restoreRecord(changed.build())).hasMessageContaining("sequence=1 is corrupt");
@@ -158,7 +182,11 @@ class CenterEventsTest {
 
     private CreateEvent.Builder createEvent(long targetWatts) {
         return CreateEvent.newBuilder()
-                .setEvent(EventRecord.newBuilder().setEventId("E1").setTargetWatts(targetWatts).setStartMillis(center.nowMillis).setEndMillis(center.nowMillis + HOUR_MILLIS))
+                .setEvent(EventRecord.newBuilder()
+                        .setEventId("E1")
+                        .setTargetWatts(targetWatts)
+                        .setStartMillis(center.nowMillis)
+                        .setEndMillis(center.nowMillis + HOUR_MILLIS))
                 .putCapacityWatts("north", 300)
                 .putCapacityWatts("south", 100)
                 .setGuardLimits(LIMITS);
@@ -169,23 +197,35 @@ class CenterEventsTest {
     }
 
     private Decision amend(long targetWatts) {
-        return center.submit(OperatorRequest.newBuilder().setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setTargetWatts(targetWatts).setGuardLimits(LIMITS)));
+        return center.submit(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder()
+                        .setEventId("E1")
+                        .setTargetWatts(targetWatts)
+                        .setGuardLimits(LIMITS)));
     }
 
     private Decision cancel(long rampMillis) {
-        return center.submit(OperatorRequest.newBuilder().setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
+        return center.submit(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
     }
 
     private void cancelLocally(String region) {
-        center.applyLocalAction(region, LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
+        center.applyLocalAction(
+                region,
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
     }
 
     private void rebalance(int baseRevision, long northWatts, long southWatts) {
-        center.apply(CenterEntry.newBuilder().setRebalanceShares(RebalanceShares.newBuilder()
-                .setEventId("E1").setBaseRevision(baseRevision).putShareWatts("north", northWatts).putShareWatts("south", southWatts)));
+        center.apply(CenterEntry.newBuilder()
+                .setRebalanceShares(RebalanceShares.newBuilder()
+                        .setEventId("E1")
+                        .setBaseRevision(baseRevision)
+                        .putShareWatts("north", northWatts)
+                        .putShareWatts("south", southWatts)));
     }
 
     private Map<String, Long> getShares() {
-        return Map.copyOf(Maps.transformValues(center.state.getEvents().findEvent("E1").orElseThrow().getSharesMap(), Share::getWatts));
+        return Map.copyOf(Maps.transformValues(
+                center.state.getEvents().findEvent("E1").orElseThrow().getSharesMap(), Share::getWatts));
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -25,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A center state with real region state machines, between which a test moves messages by hand. */
 final class CenterFixture {
@@ -60,7 +61,10 @@ final class CenterFixture {
     }
 
     byte[] apply(CenterEntry.Builder entry) {
-        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT_VERSION).setTimeMillis(nowMillis).addAllRegions(REGIONS).build());
+        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT_VERSION)
+                .setTimeMillis(nowMillis)
+                .addAllRegions(REGIONS)
+                .build());
     }
 
     Decision submit(OperatorRequest.Builder request) {
@@ -92,7 +96,8 @@ final class CenterFixture {
                 .setRegion(region)
                 .setCellId(getCell(region).getHeader().getCellId())
                 .setSequence(item.get().getSequence());
-        for (TransferRecord record : sendChange(region, state.createChange(item.get())).getTransferRecordsList()) {
+        for (TransferRecord record :
+                sendChange(region, state.createChange(item.get())).getTransferRecordsList()) {
             delivery.addTransferRecords(record.toBuilder().clearRestrictions());
         }
         apply(CenterEntry.newBuilder().setItemDelivered(delivery));
@@ -110,27 +115,38 @@ final class CenterFixture {
             String region = delivery.region();
             if (List.of(regions).contains(region)) {
                 applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setEventSpec(delivery.spec()));
-                RegionEvent event = getCell(region).findEvent(delivery.spec().getEventId()).orElseThrow();
-                apply(CenterEntry.newBuilder().setEventDelivered(EventDelivered.newBuilder()
-                        .setEventId(delivery.spec().getEventId())
-                        .setRegion(region)
-                        .setCellId(getCell(region).getHeader().getCellId())
-                        .setDeliveredRevision(delivery.spec().getRevision())
-                        .setAppliedRevision(event.getSpec().getRevision())
-                        .setIsCancelledLocally(event.isCancelledLocally())));
+                RegionEvent event =
+                        getCell(region).findEvent(delivery.spec().getEventId()).orElseThrow();
+                apply(CenterEntry.newBuilder()
+                        .setEventDelivered(EventDelivered.newBuilder()
+                                .setEventId(delivery.spec().getEventId())
+                                .setRegion(region)
+                                .setCellId(getCell(region).getHeader().getCellId())
+                                .setDeliveredRevision(delivery.spec().getRevision())
+                                .setAppliedRevision(event.getSpec().getRevision())
+                                .setIsCancelledLocally(event.isCancelledLocally())));
             }
         }
     }
 
     void applyLocalAction(String region, LocalAction.Builder action) {
-        applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setLocalAction(action.setRequestId("local-" + ++requestCount).setPrincipal("local-operator")));
+        applyAtCell(
+                region,
+                RegionStateMachine.createEntry(nowMillis)
+                        .setLocalAction(
+                                action.setRequestId("local-" + ++requestCount).setPrincipal("local-operator")));
     }
 
     /** Merges the region's whole audit log, the records that were merged before included. */
     void mergeLocalActions(String region) {
-        CellIdentity cell = CellIdentity.newBuilder().setRegion(region).setCellId(getCell(region).getHeader().getCellId()).build();
+        CellIdentity cell = CellIdentity.newBuilder()
+                .setRegion(region)
+                .setCellId(getCell(region).getHeader().getCellId())
+                .build();
         for (LocalAuditRecord record : getCell(region).getAuditRecords(0, 1000)) {
-            apply(CenterEntry.newBuilder().setMergeLocalAction(MergeLocalAction.newBuilder().setCell(cell).setRecord(record)));
+            apply(CenterEntry.newBuilder()
+                    .setMergeLocalAction(
+                            MergeLocalAction.newBuilder().setCell(cell).setRecord(record)));
         }
     }
 
@@ -143,7 +159,9 @@ final class CenterFixture {
     }
 
     List<String> findOwners(String deviceId) {
-        return REGIONS.stream().filter(region -> getCell(region).findOwnedDevices().contains(getCellIndex(region, deviceId))).toList();
+        return REGIONS.stream()
+                .filter(region -> getCell(region).findOwnedDevices().contains(getCellIndex(region, deviceId)))
+                .toList();
     }
 
     boolean isExempt(String region, String deviceId) {

@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -12,12 +14,10 @@ import io.gridshed.core.region.proto.Restriction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class CenterRegistryTest {
     private final CenterFixture center = new CenterFixture();
@@ -55,14 +55,16 @@ class CenterRegistryTest {
 
         assertThat(center.findOwners("d1")).containsExactly("north");
         assertThat(center.isExempt("north", "d1")).isTrue();
-        assertThat(center.getCell("north").getEpoch()).isGreaterThan(center.getCell("west").getEpoch());
+        assertThat(center.getCell("north").getEpoch())
+                .isGreaterThan(center.getCell("west").getEpoch());
     }
 
     @Test
     void skipsAnImportedDeviceThatBelongsToAnotherRegion() {
         center.importDevices("west", "", "d1");
 
-        assertThat(center.importDevices("north", "", "d1", "d2").getRefusal().getDetail()).endsWith("d1");
+        assertThat(center.importDevices("north", "", "d1", "d2").getRefusal().getDetail())
+                .endsWith("d1");
         center.deliverAllItems();
         assertThat(center.findOwners("d1")).containsExactly("west");
     }
@@ -70,7 +72,8 @@ class CenterRegistryTest {
     @Test
     void exemptsAHomesLaterDevicesWithoutWaitingForOtherRegions() {
         center.importDevices("north", "h1", "d1");
-        Decision exemption = exempt(center, Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1"));
+        Decision exemption =
+                exempt(center, Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1"));
 
         assertThat(center.getProgress(exemption).pendingRegions()).containsExactly("north");
         center.importDevices("south", "h1", "d2");
@@ -83,18 +86,29 @@ class CenterRegistryTest {
     void refusesAnExemptionWithAnUnknownDeviceOrHomeAndChangesNothing() {
         center.importDevices("north", "h1", "d1");
 
-        assertThat(exempt(center, Restriction.newBuilder().addDeviceIds("d1").addDeviceIds("d9")).getRefusal().getDetail()).isEqualTo("Unknown device_ids: d9");
-        assertThat(exempt(center, Restriction.newBuilder().addHomeIds("h9")).getRefusal().getDetail()).isEqualTo("Unknown home_ids: h9");
+        assertThat(exempt(center, Restriction.newBuilder().addDeviceIds("d1").addDeviceIds("d9"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("Unknown device_ids: d9");
+        assertThat(exempt(center, Restriction.newBuilder().addHomeIds("h9"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("Unknown home_ids: h9");
         assertThat(center.state.getRestrictions().listRestrictions()).isEmpty();
     }
 
     @Test
     void rebuildsACellWithItsRegistryBeforeItMayDispatch() {
         center.importDevices("north", "", "d1", "d2", "d3");
-        center.submit(OperatorRequest.newBuilder().setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
+        center.submit(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
         center.submit(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
         center.deliverAllItems();
-        center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d2")));
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setAddRestriction(
+                                Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d2")));
         center.mergeLocalActions("north");
         release(center, "d3", "south");
         long highestEpoch = center.getCell("west").getEpoch();
@@ -112,7 +126,8 @@ class CenterRegistryTest {
         assertThat(center.isExempt("north", "d2")).isTrue();
         assertThat(cell.getEpoch()).isGreaterThan(highestEpoch);
         assertThat(cell.isTokenRevoked("t1")).isTrue();
-        assertThat(cell.getRegistry().getKeyGeneration(center.getCellIndex("north", "d1"))).isEqualTo(1);
+        assertThat(cell.getRegistry().getKeyGeneration(center.getCellIndex("north", "d1")))
+                .isEqualTo(1);
         center.deliverAllItems();
         assertThat(center.findOwners("d3")).containsExactly("south");
     }
@@ -138,7 +153,8 @@ class CenterRegistryTest {
             for (String checkedId : deviceIds) {
                 assertThat(fixture.findOwners(checkedId)).hasSizeLessThan(2);
                 Decision exemption = exemptions.get(checkedId);
-                if (exemption != null && fixture.getProgress(exemption).pendingRegions().isEmpty()) {
+                if (exemption != null
+                        && fixture.getProgress(exemption).pendingRegions().isEmpty()) {
                     assertThat(fixture.findOwners(checkedId)).allMatch(owner -> fixture.isExempt(owner, checkedId));
                 }
             }
@@ -148,24 +164,29 @@ class CenterRegistryTest {
         for (int index = 0; index < directory.getDeviceCount(); index++) {
             String deviceId = directory.getDeviceId(index);
             assertThat(String.join("", fixture.findOwners(deviceId))).isEqualTo(directory.getFinalRegion(index));
-            assertThat(fixture.findOwners(deviceId)).allMatch(owner -> fixture.isExempt(owner, deviceId) == exemptions.containsKey(deviceId));
+            assertThat(fixture.findOwners(deviceId))
+                    .allMatch(owner -> fixture.isExempt(owner, deviceId) == exemptions.containsKey(deviceId));
         }
     }
 
-    private static void toggleExemption(CenterFixture fixture, Map<String, Decision> exemptions, String deviceId, String newId) {
+    private static void toggleExemption(
+            CenterFixture fixture, Map<String, Decision> exemptions, String deviceId, String newId) {
         Decision existing = exemptions.remove(deviceId);
         if (existing != null) {
             fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId(existing.getRestrictionId()));
             return;
         }
-        Decision decision = exempt(fixture, Restriction.newBuilder().setRestrictionId(newId).addDeviceIds(deviceId));
+        Decision decision =
+                exempt(fixture, Restriction.newBuilder().setRestrictionId(newId).addDeviceIds(deviceId));
         if (!decision.hasRefusal()) {
             exemptions.put(deviceId, decision);
         }
     }
 
     private static Decision release(CenterFixture fixture, String deviceId, String destination) {
-        return fixture.submit(OperatorRequest.newBuilder().setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+        return fixture.submit(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
     }
 
     private static Decision exempt(CenterFixture fixture, Restriction.Builder restriction) {
