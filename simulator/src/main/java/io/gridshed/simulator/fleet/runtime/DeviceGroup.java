@@ -108,9 +108,6 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         return context.wakeups().runNextTick(wakeupHandler);
     }
 
-    @Override
-    public void flushOutput() {}
-
     public FleetProgress getProgress() {
         return new FleetProgress(
                 devices.length, context.readiness().connectedCount, context.readiness().historyUploadedCount);

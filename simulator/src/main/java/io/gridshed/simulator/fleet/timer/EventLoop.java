@@ -13,18 +13,25 @@ import org.HdrHistogram.Histogram;
  * A thread that polls for input and runs timers, once per tick. A tick is one millisecond of the reference clock.
  *
  * <p>It never waits on a socket. A sender therefore pays for no wake-up, and the work of a tick is one batch.
+ *
+ * <p>Input and tasks, which carry messages, have priority over the worker's timers. Otherwise an overloaded loop would
+ * time out requests whose replies it has yet to deliver, and the retransmissions would keep it overloaded.
  */
 public final class EventLoop {
     private static final int MAX_QUEUED_CALL_COUNT = 65_536;
     /** While timers are behind, input is still polled this often, so that socket buffers do not overflow. */
     private static final long MAX_POLL_INTERVAL_MICROS = 2000;
+    /** While input or tasks are behind, the worker's timers still get a turn this often. */
+    private static final long MAX_TIMER_PAUSE_MICROS = 50_000;
 
     private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Histogram lagMicros = new Histogram(2);
     private final TaskWheel tasks;
     private long nowMicros = ReferenceClock.getMicros();
-    private long nextTick = nowMicros / 1000;
+    private long nextTaskTick = nowMicros / 1000;
+    private long nextTimerTick = nextTaskTick;
+    private long timersRunMicros;
     private volatile boolean isStopping;
 
     /** The work of a loop besides its tasks. */
@@ -34,9 +41,6 @@ public final class EventLoop {
 
         /** Runs the timers of the next tick, and returns their number. */
         int runNextTick();
-
-        /** Sends what the preceding calls have queued. */
-        void flushOutput();
     }
 
     private record Call<T>(Supplier<T> supplier, CompletableFuture<T> result, boolean isAwaited) {
@@ -54,7 +58,7 @@ public final class EventLoop {
     }
 
     public EventLoop() {
-        tasks = new TaskWheel(nextTick);
+        tasks = new TaskWheel(nextTaskTick);
     }
 
     public void startThread(String name, Worker worker) {
@@ -108,7 +112,7 @@ public final class EventLoop {
 
     /** Returns the tick that a {@link DeadlineWheel} of this loop's worker starts from. */
     public long getNextTick() {
-        return nextTick;
+        return nextTimerTick;
     }
 
     /** Schedules {@code task} at the tick nearest to {@code dueMicros}. */
@@ -128,7 +132,7 @@ public final class EventLoop {
 
     /** Returns whether timers are more than {@code millis} behind. */
     public boolean isLagging(int millis) {
-        return getNowMillis() - nextTick > millis;
+        return getNowMillis() - nextTimerTick > millis;
     }
 
     /** Returns the lag of every task and timer since the previous call. */
@@ -163,17 +167,29 @@ public final class EventLoop {
         boolean hasMoreInput = worker.pollInput();
         updateTime();
         long pollDeadlineMicros = nowMicros + MAX_POLL_INTERVAL_MICROS;
-        while (nextTick * 1000 <= nowMicros && nowMicros < pollDeadlineMicros) {
-            long dueMicros = nextTick++ * 1000;
-            int runCount = tasks.runNextTick() + worker.runNextTick();
-            updateTime();
-            if (runCount > 0) {
-                lagMicros.recordValueWithCount(nowMicros - dueMicros, runCount);
-            }
+        while (nextTaskTick <= getNowMillis() && nowMicros < pollDeadlineMicros) {
+            recordLag(nextTaskTick++, tasks.runNextTick());
         }
-        worker.flushOutput();
+        boolean isBusy = hasMoreInput || nextTaskTick <= getNowMillis();
+        if (!isBusy || nowMicros - timersRunMicros >= MAX_TIMER_PAUSE_MICROS) {
+            runTimers(worker);
+        }
         if (!hasMoreInput) {
-            LockSupport.parkNanos((nextTick * 1000 - ReferenceClock.getMicros()) * 1000);
+            LockSupport.parkNanos((Math.min(nextTaskTick, nextTimerTick) * 1000 - ReferenceClock.getMicros()) * 1000);
+        }
+    }
+
+    private void runTimers(Worker worker) {
+        timersRunMicros = nowMicros;
+        while (nextTimerTick <= getNowMillis() && nowMicros < timersRunMicros + MAX_POLL_INTERVAL_MICROS) {
+            recordLag(nextTimerTick++, worker.runNextTick());
+        }
+    }
+
+    private void recordLag(long tick, int runCount) {
+        updateTime();
+        if (runCount > 0) {
+            lagMicros.recordValueWithCount(nowMicros - tick * 1000, runCount);
         }
     }
 }
