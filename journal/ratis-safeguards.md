@@ -1,0 +1,61 @@
+# Making Ratis safe with old disks, retransmissions and leader changes
+
+## Problem
+
+Earlier research reproduced two ways in which Ratis 3.3.1 loses acknowledged entries: a voter that returns with an old
+disk helps elect a leader without them, and a follower acknowledges a retransmission that it has not written. Reading
+the source and testing found more. Each safeguard below was checked by removing it and running its test.
+
+| Defect | Safeguard | Without it |
+|---|---|---|
+| A rolled-back voter forgets its promises | `RestartRule`, `VoteFilter` | Two nodes that lack an acknowledged cancel elect a leader |
+| A retransmission is acknowledged before the first copy is durable | `AppendSerializer` | The reply comes while the log writer is still stalled |
+| The leader never lowers a follower's match index | `FollowerAppender` resets it | An erased follower did not catch up within 25 s, in both tests that erase one |
+
+## Wrong guess: a write is enough to restart replication
+
+The research note said that a no-op through the leader makes it resend lost entries. In our build it did not. As we read
+the source, the leader goes back only for a rejected request that starts exactly at the old match index plus 1, and
+each rejected heartbeat moves it forward again. We lower the match index when a follower reports a shorter log.
+
+## Five voters need more than three replies
+
+With three voters a starting node hears from everybody. With five it hears from three of four, which intersects every
+quorum that was *complete* before the query. It misses one that completes later: the silent node may be a leader that
+still counts this node's forgotten acknowledgement, or a candidate that still counts its forgotten vote. So, unless all
+voters reply, the node waits until old elections have timed out, and requires the reply of any leader that the others
+name. This rests on timing and leaves a gap for a paused leader, which the manual states. Having the repliers refuse
+the silent leader's term would close that part, at the price of an election; it is not built. This came from reasoning,
+not from a failing test.
+
+A voter with an empty directory is no evidence at all. If a majority is empty the group waits, although one intact disk
+may hold everything, because nobody can show that it does.
+
+## At most once without request identifiers
+
+An append must survive a leader change without being applied twice. Options:
+
+| Option | Why not |
+|---|---|
+| The retry cache of Ratis | Expires after 60 s and is lost with a snapshot |
+| A table of request identifiers in every state machine | State to bound, snapshot and get right three times |
+| Report "outcome unknown" at every failover | Every caller needs its own retry logic |
+
+Instead each attempt names a term, and is void if it is appended in another. When the proposer applies an entry of a
+later term without having seen its own, the attempt can never apply, and a new one is safe. The price: a connection
+that breaks mid-call while the leader stays is not retried, and ends as "outcome unknown" at the timeout.
+
+## Smaller findings
+
+- While a follower was down, the leader's sender did not wait between attempts. A log line showed call number 587,266
+  about 3 s into a term. That is one core per log, just when a cell is degraded. `FollowerAppender` now waits.
+- From the source, not observed: the sender's wake-up signal is lost if it comes just before the wait, so we poll at 2 ms
+  while the log is active. The apply thread has the same race with a 100 ms poll, which we cannot reach.
+- From the source: the mechanism that orders follower appends runs on the common fork-join pool, where a verifier's
+  parallel work could stall the control log. It is off, since appends are serialized anyway.
+- From the source: Ratis discards its log before a received snapshot is fsynced, and swaps snapshot directories with two
+  renames. `SnapshotStore` receives into its own directory, syncs, and publishes with one rename.
+- Ratis takes snapshots on the apply thread. We never use that path: a background thread writes and then purges the log.
+- Ratis never fsyncs a directory. The hook before each log flush lists the few segment names and syncs only if they
+  changed. Real power loss was not tested.
+- A pause of 60 s closes a Ratis server by default. We turned that off, so that a paused node rejoins by itself.
