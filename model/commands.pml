@@ -9,8 +9,8 @@
  */
 #include "common.h"
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 1 /* 1 or 2 */
+#ifndef GATEWAY_COUNT
+#define GATEWAY_COUNT 1 /* 1 or 2 */
 #endif
 
 #define MAX_INDEX 4
@@ -32,7 +32,7 @@ typedef Node {
 
 LogState states[MAX_INDEX + 1];
 byte commit_index;
-Node nodes[NODE_COUNT];
+Node nodes[GATEWAY_COUNT];
 
 /* Bit sets of the sequence numbers in transit. */
 byte curtailments;
@@ -70,7 +70,7 @@ bit stale_round_has_no_effect = 1;
 #define HAS_SEND_WINDOW_PASSED(index) true
 #else
 #define HAS_SEND_WINDOW_PASSED(index) \
-    (nodes[0].barrier_index >= index && nodes[NODE_COUNT - 1].barrier_index >= index)
+    (nodes[0].barrier_index >= index && nodes[GATEWAY_COUNT - 1].barrier_index >= index)
 #endif
 
 #ifdef BUG_ACKNOWLEDGE_BEFORE_COMMIT /* p4_no_curtailment_sent_after_acknowledgement */
@@ -149,7 +149,7 @@ inline apply_round(plan_index) {
     HEAD.round_count++
 }
 
-active [NODE_COUNT] proctype CellNode() {
+active [GATEWAY_COUNT] proctype CellNode() {
 end:
     do
     :: d_step { nodes[_pid].applied_index < commit_index -> nodes[_pid].applied_index++ }
