@@ -28,9 +28,9 @@ public record ClusterLayout(
         int readingIntervalS) {
     public static final String LOOPBACK_ADDRESS = "127.0.0.1";
 
-    // Below the ephemeral range, so that an outgoing connection cannot take a port while its node restarts.
+    // Below the usual ephemeral ranges, so that an outgoing connection cannot take a port while its node restarts.
     private static final int MIN_RANDOM_PORT = 10_000;
-    private static final int MAX_RANDOM_PORT = 32_000;
+    private static final int MAX_RANDOM_PORT = 16_000;
     private static final int MAX_PORT_ATTEMPTS = 100;
 
     public ClusterConfig createConfig(int basePort) {
