@@ -33,6 +33,13 @@ overlapped what the device had already uploaded, and the store would have been m
 **Boot window.** Devices boot as handshakes complete, within a window, instead of at a fixed rate that is too slow for one
 machine and a flood for another.
 
+**Messages before timers.** The first version ran messages and device timers in tick order. In a 1M-device run on the
+starved machine its lag grew to 19 s and did not recover: it received 9.3M datagrams, sent 7.6M, and the third and fourth
+commands reached 5% and none of their devices. Our diagnosis is a feedback loop. Once the lag exceeds the agent's timeout, each
+sync times out before its reply, already in the wheel, is delivered, and retransmissions multiply the work. Timers now wait
+while messages are behind, so overload stretches keepalives instead. That run has not been repeated, so the gain is
+unmeasured. The servers' retransmission of unconfirmed pushes is a second loop that this does not break.
+
 ## Measurements
 
 | Variant (run side by side) | Idle, cores | First burst of 47,500 commands: loop CPU in 6 s, idle included |

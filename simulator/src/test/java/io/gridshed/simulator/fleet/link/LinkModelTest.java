@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,43 @@ class LinkModelTest {
         assertThat(mappings.hasMapping(1, 1, 0)).isFalse();
         mappings.clearMappings(0);
         assertThat(mappings.hasMapping(0, 1, 0)).isFalse();
+    }
+
+    @Test
+    void alternatesOutagesAtTheConfiguredRateAndDuration() {
+        var settings = new NetworkSettings.Outages(36, Distribution.ofConstant(2));
+        long[] downTicks = new long[1000];
+        List<Long> durations = new ArrayList<>();
+        long[] tick = {1};
+        var outages = new HomeOutages(1, settings, IntStream.range(0, 1000).toArray(), tick[0], (home, isDown) -> {
+            assertThat(isDown).isEqualTo(downTicks[home] == 0);
+            if (!isDown) {
+                durations.add(tick[0] - downTicks[home]);
+            }
+            downTicks[home] = isDown ? tick[0] : 0;
+        });
+
+        for (; tick[0] <= 204_000; tick[0]++) {
+            outages.runNextTick();
+        }
+
+        // A cycle lasts 100 s up plus 2 s down on average.
+        assertThat(durations).hasSizeBetween(1850, 2150).containsOnly(2000L);
+    }
+
+    @Test
+    void turnsStreamLossIntoRetransmissionDelay() {
+        var linkClass = new LinkClass("home", 1, 0.1, 0, Distribution.ofConstant(50), 0);
+        var link = new HomeLink(1, 0, NetworkSettings.DEFAULT, linkClass);
+
+        long[] delayMicros = LongStream.generate(link::drawStreamDelayMicros)
+                .limit(100_000)
+                .sorted()
+                .toArray();
+
+        assertThat(delayMicros[89_000]).isEqualTo(50_000);
+        assertThat(delayMicros[91_000]).isEqualTo(350_000);
+        assertThat(delayMicros[99_500]).isEqualTo(950_000);
     }
 
     private static HomeLink createLink(double burstLengthMean) {
