@@ -210,11 +210,11 @@ final class MqttConnection implements Transport {
         return exchange.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT;
     }
 
-    /** The delay is uniform from 0, because TLS handshakes are expensive and a failed node's devices move together. */
+    /** The delay is spread widely, because TLS handshakes are expensive and a failed node's devices move together. */
     private void reconnectWithBackoff(long nowMillis) {
         exchange.failedNodeCount++;
         int maxDelayMillis = INITIAL_BACKOFF_MILLIS << Math.min(exchange.failedNodeCount, MAX_BACKOFF_EXPONENT);
-        closeConnection(nowMillis + core.runtime.random.nextInt(maxDelayMillis));
+        closeConnection(nowMillis + core.runtime.random.nextInt(1, maxDelayMillis));
     }
 
     private void closeConnection(long reconnectMillis) {

@@ -36,13 +36,17 @@ final class ReadingUploader {
 
     /** Takes the credit of a sync reply. */
     void grantCredit(UploadCredit credit, long nowMillis) {
+        // A keepalive during the wait must not postpone a granted start, or a long wait would never end.
+        boolean hasGrantedStart = creditReadingCount > 0 && deadlineMillis != Long.MAX_VALUE;
         creditReadingCount = credit.readingCount();
         if (hasPendingUpload()) {
             return;
         }
         int bufferedCount = buffer.getBufferedReadingCount();
         if (bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT) {
-            deadlineMillis = credit.equals(UploadCredit.NONE) ? Long.MAX_VALUE : nowMillis + credit.delayMillis();
+            long startMillis = credit.equals(UploadCredit.NONE) ? Long.MAX_VALUE : nowMillis + credit.delayMillis();
+            deadlineMillis =
+                    hasGrantedStart && creditReadingCount > 0 ? Math.min(deadlineMillis, startMillis) : startMillis;
         } else {
             deadlineMillis = bufferedCount == 0 ? Long.MAX_VALUE : nowMillis;
         }

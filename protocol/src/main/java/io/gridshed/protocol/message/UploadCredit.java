@@ -1,7 +1,8 @@
 package io.gridshed.protocol.message;
 
 /**
- * Permission to send readings to the backlog port of the granting node. Each grant replaces the previous one. A device
+ * Permission to send readings to the backlog port of the granting node. Each grant replaces the previous one,
+ * except that a positive one does not postpone a start that was already granted. A device
  * with at most {@link #MAX_CURRENT_READING_COUNT} buffered readings sends them to the device port and needs no credit.
  *
  * @param readingCount the number of readings that the device may send

@@ -1,0 +1,201 @@
+package io.gridshed.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoapSessionsTest extends AgentTestBase {
+    @Test
+    void keepsStaggeredSessionsWithItsTwoHighestRankedNodes() {
+        connectHome();
+        region.getNodes().forEach(node -> node.receivedKinds.clear());
+        network.runUntil(() -> region.getNode(0).countReceived(MessageKind.SYNC) == 2, 60_000);
+        region.getNode(1).receivedKinds.clear();
+
+        assertThat(network.runUntil(() -> region.getNode(1).countReceived(MessageKind.SYNC) == 1, 60_000))
+                .isEqualTo(12_500);
+        assertThat(network.runUntil(() -> region.getNode(0).countReceived(MessageKind.SYNC) == 3, 60_000))
+                .isEqualTo(12_500);
+        assertThat(region.getNode(0).isPrimary).isTrue();
+        assertThat(region.getNode(1).isPrimary).isFalse();
+        assertThat(region.getNode(2).receivedKinds).isEmpty();
+    }
+
+    @Test
+    void takesPushFromStandbyWhilePrimaryIsDown() {
+        connectHome();
+        network.runFor(100_000);
+        region.getNode(0).isUp = false;
+        region.setCurtailment();
+        region.getNode(1).pushDesired();
+        assertThat(network.runUntil(this::hasConfirmedDesired, 1000)).isEqualTo(80);
+    }
+
+    @Test
+    void confirmsStateFromSyncReplyAtOnce() {
+        connectHome();
+        region.setCurtailment();
+        network.runUntil(home.agent::isCurtailing, 30_000);
+        assertThat(network.runUntil(this::hasConfirmedDesired, 30_000)).isEqualTo(40);
+    }
+
+    @Test
+    void syncsInOneRoundTripWhenItsLinkReturns() {
+        connectHome();
+        home.setLinkUp(false);
+        network.runFor(100_000);
+        region.setCurtailment();
+        home.setLinkUp(true);
+        assertThat(network.runUntil(home.agent::isCurtailing, 1000)).isEqualTo(80);
+    }
+
+    @Test
+    void promotesStandbyIfPrimaryDiedDuringAnOutage() {
+        connectHome();
+        home.setLinkUp(false);
+        region.getNode(0).isUp = false;
+        region.setCurtailment();
+        home.setLinkUp(true);
+        assertThat(network.runUntil(home.agent::isCurtailing, 10_000)).isLessThan(1500);
+        assertThat(region.getNode(1).isPrimary).isTrue();
+    }
+
+    @Test
+    void promotesStandbyAtOnceIfPrimaryIsUnavailable() {
+        connectHome();
+        region.getNode(0).isAvailable = false;
+        region.setCurtailment();
+        home.setLinkUp(true);
+        assertThat(network.runUntil(home.agent::isCurtailing, 10_000)).isEqualTo(160);
+    }
+
+    @Test
+    void repeatsHandshakeInThreeRoundTripsAfterNodeRestart() {
+        connectHome();
+        region.getNodes().forEach(TestNode::restartProcess);
+        region.setCurtailment();
+        home.setLinkUp(true);
+        assertThat(network.runUntil(home.agent::isCurtailing, 10_000)).isEqualTo(240);
+    }
+
+    @Test
+    void replacesFailedNodeAndReturnsToItAfterItsRestart() {
+        connectHome();
+        region.getNode(0).isUp = false;
+        network.runFor(40_000);
+        assertThat(region.getNode(1).isPrimary).isTrue();
+        assertThat(region.getNode(2).createPush()).isNotNull();
+
+        region.getNode(0).restartProcess();
+        network.runFor(1_200_000);
+
+        assertThat(region.getNode(0).isPrimary).isTrue();
+        assertThat(region.getNode(1).isPrimary).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"down", "unavailable", "wrong key", "redirect loop"})
+    void backsOffWhileEveryNodeFailsAndRecovers(String fault) {
+        connectHome();
+        for (TestNode node : region.getNodes()) {
+            node.restartProcess();
+            node.isUp = !fault.equals("down");
+            node.isAvailable = !fault.equals("unavailable");
+            node.deviceKey = fault.equals("wrong key") ? new byte[16] : TestHome.KEY;
+        }
+        region.redirectTarget = fault.equals("redirect loop") ? region.nodeList : null;
+        network.runFor(120_000);
+        region.getNodes().forEach(node -> node.receivedKinds.clear());
+        network.runFor(600_000);
+        // Two sessions, each with about one attempt in 20 s, which may include a handshake.
+        assertThat(countReceived(MessageKind.HELLO) + countReceived(MessageKind.SYNC))
+                .isBetween(20L, 200L);
+
+        region.redirectTarget = null;
+        for (TestNode node : region.getNodes()) {
+            node.isUp = true;
+            node.isAvailable = true;
+            node.deviceKey = TestHome.KEY;
+        }
+        region.setCurtailment();
+        assertThat(network.runUntil(home.agent::isCurtailing, 60_000)).isLessThan(30_000);
+    }
+
+    @Test
+    void adaptsItsTimeoutToASlowLink() {
+        network.minDelayMillis = 700;
+        network.maxDelayMillis = 700;
+        home.bootDevice();
+        network.runFor(300_000);
+        region.getNodes().forEach(node -> node.receivedKinds.clear());
+        network.runFor(250_000);
+
+        assertThat(countReceived(MessageKind.SYNC)).isEqualTo(20);
+    }
+
+    @Test
+    void learnsNodeListFromOneBootstrapNode() {
+        home = new TestHome(network, SETTINGS, new NodeList(List.of(region.getNode(2).address)));
+        connectHome();
+        assertThat(region.getNode(0).createPush()).isNotNull();
+    }
+
+    @Test
+    void leavesNodesThatAreNoLongerListed() {
+        connectHome();
+        region.setHosts("x", "y");
+        network.runFor(26_000);
+        assertThat(region.getNodes()).allMatch(node -> node.createPush() != null);
+    }
+
+    @Test
+    void followsRedirectAndFallsBackToBootstrapNodes() {
+        connectHome();
+        var destination = new TestRegion(network, "x", "y", "z");
+        destination.desired = DesiredState.createIdle(new SequenceNumber(2, 1));
+        region.redirectTarget = destination.nodeList;
+        network.runFor(13_000);
+        assertThat(home.agent.getAppliedSequenceNumber().epoch()).isEqualTo(2);
+
+        destination.getNodes().forEach(node -> node.isUp = false);
+        region.redirectTarget = null;
+        region.desired = DesiredState.createIdle(new SequenceNumber(3, 1));
+        network.runFor(600_000);
+        assertThat(home.agent.getAppliedSequenceNumber().epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void failsOverWithOneSession() {
+        createWorld(1, SETTINGS.withSessionCount(1));
+        connectHome();
+        assertThat(region.getNode(1).receivedKinds).isEmpty();
+        region.getNode(0).isUp = false;
+        region.setCurtailment();
+
+        assertThat(network.runUntil(home.agent::isCurtailing, 60_000)).isLessThan(32_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 25000", "70000, 50000", "180000, 100000"})
+    void lengthensKeepaliveAsFarAsTheRouterAllows(int routerTimeoutMillis, int expectedIntervalMillis) {
+        createWorld(1, SETTINGS.withKeepaliveMillis(25_000, 100_000));
+        home.routerTimeoutMillis = routerTimeoutMillis;
+        connectHome();
+        network.runFor(1_000_000);
+        int syncCount = home.completedSyncCount;
+        network.runFor(1_000_000);
+
+        assertThat(home.completedSyncCount - syncCount).isEqualTo(1_000_000 / expectedIntervalMillis);
+        region.setCurtailment();
+        pushFromPrimary();
+        assertThat(hasConfirmedDesired()).isTrue();
+    }
+}

@@ -1,0 +1,231 @@
+package io.gridshed.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.DurableState;
+import io.gridshed.agent.platform.MemoryReadingBuffer;
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.agent.platform.MqttClient;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.mqtt.Publication;
+import io.gridshed.protocol.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** A device with a constant load, a drifting clock and a router. Its records are in true time. */
+final class TestHome implements DevicePlatform, MqttClient {
+    static final String DEVICE_ID = "home-1";
+    static final byte[] KEY = HexFormat.of().parseHex("000102030405060708090a0b0c0d0e0f");
+    static final int POWER_WATTS = 1200;
+
+    final MemoryReadingBuffer buffer;
+    final List<DesiredState> appliedStates = new ArrayList<>();
+    final List<Long> startTimes = new ArrayList<>();
+    final List<Long> endTimes = new ArrayList<>();
+    DeviceAgent agent;
+    DesiredState curtailment;
+    DurableState durableState = DurableState.FACTORY_NEW;
+    TestNode mqttNode;
+    boolean isOnline = true;
+    boolean blocksUdp;
+    boolean failsToStore;
+    long routerTimeoutMillis = 30_000;
+    int driftPpm;
+    int completedSyncCount;
+
+    private final TestNetwork network;
+    private final AgentRuntime runtime;
+    private final DeviceCredentials credentials;
+    private final Map<NodeAddress, Long> lastSentMillis = new HashMap<>();
+    private MqttTransport mqtt;
+    private long bootMillis;
+    private long meterReadMillis;
+    private long scheduledMillis;
+
+    TestHome(TestNetwork network, AgentSettings settings, NodeList bootstrapNodes) {
+        this.network = network;
+        runtime = new AgentRuntime(settings, network.random);
+        credentials = new DeviceCredentials(DEVICE_ID, KEY, bootstrapNodes);
+        buffer = new MemoryReadingBuffer(settings.readingIntervalSeconds());
+    }
+
+    void bootDevice() {
+        if (curtailment != null) {
+            endCurtailment(0);
+        }
+        bootMillis = network.nowMillis;
+        meterReadMillis = 0;
+        agent = new DeviceAgent(runtime, credentials, 1, this, 0);
+        scheduleWakeUp();
+    }
+
+    void enableMqtt(boolean isOnlyTransport) {
+        mqtt = isOnlyTransport ? agent.enableMqttOnly(this, 0) : agent.enableMqttFallback(this, 0);
+    }
+
+    long getMonotonicMillis() {
+        return (network.nowMillis - bootMillis) * (1_000_000 + driftPpm) / 1_000_000;
+    }
+
+    void callAgent(LongConsumer call) {
+        call.accept(getMonotonicMillis());
+        scheduleWakeUp();
+    }
+
+    void setLinkUp(boolean isUp) {
+        isOnline = isUp;
+        callAgent(isUp ? agent::notifyLinkUp : agent::notifyLinkDown);
+    }
+
+    void receiveDatagram(NodeAddress source, byte[] datagram) {
+        if (isOnline && network.nowMillis - lastSentMillis.getOrDefault(source, 0L) <= routerTimeoutMillis) {
+            callAgent(now -> agent.receiveDatagram(datagram, 0, datagram.length, now));
+        }
+    }
+
+    void deliverPublication(TestNode source, Publication publication) {
+        network.transmitSegment(() -> {
+            if (isOnline && source.equals(mqttNode)) {
+                callAgent(now -> mqtt.receiveMessage(mqtt.decodePublication(publication), now));
+            }
+        });
+    }
+
+    void dropMqttConnection() {
+        mqttNode = null;
+        callAgent(mqtt::notifyDisconnected);
+    }
+
+    private void scheduleWakeUp() {
+        long deadlineMillis = agent.getNextDeadlineMillis();
+        long timeMillis = deadlineMillis == Long.MAX_VALUE
+                ? 0
+                : bootMillis + Math.ceilDiv(deadlineMillis * 1_000_000, 1_000_000 + driftPpm);
+        if (timeMillis != scheduledMillis && timeMillis != 0) {
+            network.scheduleTask(timeMillis, () -> {
+                if (scheduledMillis == timeMillis) {
+                    callAgent(agent::advanceTime);
+                    assertThat(agent.getNextDeadlineMillis()).isGreaterThan(getMonotonicMillis());
+                }
+            });
+        }
+        scheduledMillis = timeMillis;
+    }
+
+    @Override
+    public void startCurtailment(long nowMillis, DesiredState state) {
+        assertThat(durableState.sequenceNumber()).isEqualTo(state.sequenceNumber());
+        curtailment = state;
+        startTimes.add(network.nowMillis);
+    }
+
+    @Override
+    public void endCurtailment(long nowMillis) {
+        curtailment = null;
+        endTimes.add(network.nowMillis);
+    }
+
+    @Override
+    public long readEnergyJoules(long timeMillis) {
+        assertThat(timeMillis).isBetween(meterReadMillis, getMonotonicMillis());
+        meterReadMillis = timeMillis;
+        return (bootMillis - TestNetwork.START_MILLIS + timeMillis) * POWER_WATTS / 1000;
+    }
+
+    @Override
+    public int readPowerWatts(long nowMillis) {
+        return POWER_WATTS;
+    }
+
+    @Override
+    public DurableState loadState() {
+        return durableState;
+    }
+
+    @Override
+    public void storeState(DurableState state) {
+        if (failsToStore) {
+            throw new IllegalStateException("storage failed");
+        }
+        durableState = state;
+    }
+
+    @Override
+    public long getRecordedUntilMillis() {
+        return buffer.getRecordedUntilMillis();
+    }
+
+    @Override
+    public void appendReading(Reading reading) {
+        buffer.appendReading(reading);
+    }
+
+    @Override
+    public int getBufferedReadingCount() {
+        return buffer.getBufferedReadingCount();
+    }
+
+    @Override
+    public ReadingChunk peekReadings(int maxReadingCount) {
+        return buffer.peekReadings(maxReadingCount);
+    }
+
+    @Override
+    public void removeReadings(long firstIntervalStartMillis, int readingCount) {
+        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+    }
+
+    @Override
+    public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
+        if (isOnline && !blocksUdp) {
+            lastSentMillis.put(node, network.nowMillis);
+            byte[] bytes = datagram.toByteArray();
+            network.transmitDatagram(() -> network.nodes.get(node).receiveDatagram(this, kind, bytes));
+        }
+    }
+
+    @Override
+    public void onStateApplied(long nowMillis, DesiredState state) {
+        appliedStates.add(state);
+    }
+
+    @Override
+    public void onSyncCompleted(long nowMillis) {
+        completedSyncCount++;
+    }
+
+    @Override
+    public void openConnection(NodeAddress node, DeviceCredentials login, String topicFilter) {
+        assertThat(mqttNode).isNull();
+        TestNode target = network.nodes.get(node);
+        mqttNode = target;
+        network.transmitSegment(() -> {
+            if (isOnline && target.isUp && target.equals(mqttNode)) {
+                callAgent(mqtt::notifySubscribed);
+            }
+        });
+    }
+
+    @Override
+    public void publishMessage(MessageKind kind, Publication publication) {
+        TestNode target = mqttNode;
+        if (isOnline) {
+            network.transmitSegment(() -> target.receivePublication(this, publication));
+        }
+    }
+
+    @Override
+    public void closeConnection() {
+        mqttNode = null;
+    }
+}

@@ -1,0 +1,152 @@
+package io.gridshed.agent;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.mqtt.Downlink;
+import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.protocol.mqtt.Publication;
+import io.gridshed.protocol.mqtt.Uplink;
+import io.gridshed.protocol.session.BacklogEndpoint;
+import io.gridshed.protocol.session.DatagramHeader;
+import io.gridshed.protocol.session.FromDevice;
+import io.gridshed.protocol.session.NodeEndpoint;
+import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.protocol.session.SessionTable;
+import io.gridshed.protocol.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A minimal node on the production endpoints. It answers at once, and pushes only when told to. */
+final class TestNode {
+    final NodeAddress address;
+    final List<MessageKind> receivedKinds = new ArrayList<>();
+    boolean isUp = true;
+    boolean isAvailable = true;
+    boolean isPrimary;
+    byte[] deviceKey = TestHome.KEY;
+    TestHome home;
+
+    private final TestRegion region;
+    private final DatagramHeader header = new DatagramHeader();
+    private final ByteWriter output = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+    private final MqttBinding binding = new MqttBinding(TestHome.DEVICE_ID);
+    private NodeEndpoint endpoint;
+    private BacklogEndpoint backlog;
+
+    TestNode(TestRegion region, NodeAddress address) {
+        this.region = region;
+        this.address = address;
+        restartProcess();
+    }
+
+    void restartProcess() {
+        var secret = new ProcessSecret(region.network.random);
+        endpoint = new NodeEndpoint(secret, new SessionTable(), _ -> deviceKey);
+        backlog = new BacklogEndpoint(secret, _ -> deviceKey);
+        isUp = true;
+        isPrimary = false;
+    }
+
+    long countReceived(MessageKind kind) {
+        return receivedKinds.stream().filter(kind::equals).count();
+    }
+
+    /** Returns a push of the desired state, or null without a session. */
+    byte[] createPush() {
+        return endpoint.writePush(0, 0, region.createCommand(), output) == NodeEndpoint.NO_SESSION
+                ? null
+                : output.toByteArray();
+    }
+
+    void pushDesired() {
+        if (isUp && createPush() != null) {
+            sendOutput();
+        }
+    }
+
+    void publishDesired() {
+        home.deliverPublication(this, binding.encodeDownlink(new Downlink.Push(region.createCommand())));
+    }
+
+    void receiveDatagram(TestHome sender, MessageKind kind, byte[] datagram) {
+        home = sender;
+        receivedKinds.add(kind);
+        if (!isUp) {
+            return;
+        }
+        if (header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
+            endpoint.writeChallenge(header, 0, 0, output);
+            sendOutput();
+            return;
+        }
+        boolean isBacklogPort = kind.selectUdpPort(address) == address.backlogPort();
+        switch (isBacklogPort ? backlog.verifyDatagram(header) : endpoint.verifyDatagram(header, 0)) {
+            case FromDevice.Sync sync -> {
+                endpoint.writeSyncReply(sync.handle(), 0, answerSync(sync.request()), output);
+                sendOutput();
+            }
+            case FromDevice.Upload upload -> {
+                endpoint.writeUploadReply(upload.handle(), 0, region.storeChunk(upload.chunk()), output);
+                sendOutput();
+            }
+            case FromDevice.BacklogUpload upload -> {
+                backlog.writeUploadReply(upload, region.storeChunk(upload.chunk()), output);
+                sendOutput();
+            }
+            case FromDevice.PushResponse response ->
+                region.lastStatus = response.confirmation().status();
+            case FromDevice.Rejection rejection -> {
+                if (rejection == FromDevice.Rejection.NO_SESSION) {
+                    NodeEndpoint.writeRejection(header, output);
+                    sendOutput();
+                }
+            }
+        }
+    }
+
+    void receivePublication(TestHome sender, Publication publication) {
+        home = sender;
+        if (!isUp) {
+            return;
+        }
+        switch (binding.decodeUplink(publication)) {
+            case Uplink.Sync sync ->
+                sender.deliverPublication(
+                        this,
+                        binding.encodeDownlink(
+                                new Downlink.SyncResponse(sync.requestId(), answerSync(sync.request()))));
+            case Uplink.Upload upload ->
+                sender.deliverPublication(
+                        this, binding.encodeDownlink(new Downlink.UploadResponse(region.storeChunk(upload.chunk()))));
+            case Uplink.PushResponse response ->
+                region.lastStatus = response.confirmation().status();
+        }
+    }
+
+    private SyncReply answerSync(SyncRequest request) {
+        isPrimary = request.isPrimary();
+        region.lastStatus = request.status();
+        if (request.probeDelayMillis() > 0) {
+            region.network.scheduleTask(region.network.nowMillis + request.probeDelayMillis(), this::pushDesired);
+        }
+        if (region.redirectTarget != null) {
+            return new SyncReply.Redirect(region.redirectTarget);
+        }
+        if (!isAvailable) {
+            return new SyncReply.Unavailable(500);
+        }
+        NodeList nodeList = request.nodeListVersion() == region.nodeList.getVersion() ? null : region.nodeList;
+        return isPrimary
+                ? new SyncReply.Current(region.getTimeMillis(), region.createCommand(), region.credit, nodeList)
+                : SyncReply.KEEPALIVE_ACK;
+    }
+
+    private void sendOutput() {
+        byte[] datagram = output.toByteArray();
+        region.network.transmitDatagram(() -> home.receiveDatagram(address, datagram));
+    }
+}
