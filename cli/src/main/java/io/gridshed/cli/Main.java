@@ -11,6 +11,7 @@ import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.fleet.FleetCommand;
+import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ScenarioCommand.class,
             ClusterCommand.class,
+            HistoryCommand.class,
             ServerCommand.class,
             FleetCommand.class,
             EventCommand.class,
