@@ -79,11 +79,12 @@ final class ReadingUploader {
         }
         int bufferedCount = buffer.getBufferedReadingCount();
         boolean isBacklog = bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT;
-        if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT) {
+        if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
             suspendUploads();
-        } else if (isBacklog && creditReadingCount == 0) {
-            suspendUploads();
-            transport.requestSync(nowMillis);
+            // Current readings can wait for the next keepalive; a backlog asks for new credit at once.
+            if (isBacklog) {
+                transport.requestSync(nowMillis);
+            }
         } else {
             ReadingChunk chunk =
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);

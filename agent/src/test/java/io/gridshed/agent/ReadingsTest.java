@@ -75,6 +75,18 @@ class ReadingsTest extends AgentTestBase {
     }
 
     @Test
+    void asksForNewCreditAtOnceAfterThreeLostUploads() {
+        connectHome();
+        home.setLinkUp(false);
+        network.runFor(3_600_000);
+        region.getNode(0).lostBacklogCount = 3;
+        home.setLinkUp(true);
+
+        assertThat(network.runUntil(() -> !region.storedReadings.isEmpty(), 60_000))
+                .isEqualTo(80 + 1500 + 3000 + 6000 + 120);
+    }
+
+    @Test
     void asksForCreditAgainAfterTheGivenDelay() {
         connectHome();
         home.setLinkUp(false);

@@ -27,6 +27,7 @@ final class TestNode {
     boolean isUp = true;
     boolean isAvailable = true;
     boolean isPrimary;
+    int lostBacklogCount;
     byte[] deviceKey = TestHome.KEY;
     TestHome home;
 
@@ -75,7 +76,7 @@ final class TestNode {
     void receiveDatagram(TestHome sender, MessageKind kind, byte[] datagram) {
         home = sender;
         receivedKinds.add(kind);
-        if (!isUp) {
+        if (!isUp || (kind == MessageKind.BACKLOG_UPLOAD && countReceived(kind) <= lostBacklogCount)) {
             return;
         }
         if (header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
