@@ -1,0 +1,29 @@
+# History checker
+
+## Problem
+
+The promises speak of what servers commit, but the history has only what devices and the operator saw, stamped by a simulator
+that can lag. A checker that is too strict raises false alarms under load, and one that is too lenient passes everything.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| When is a curtailment stale? | By the time of its row, or by the request that it answers | Both. A reply to a request sent after the acknowledgement is stale with no tolerance, which is what a missing read barrier produces. A push has only its arrival time, so it gets 1 s plus the simulator's recorded lag. |
+| Must an online device apply the release? | Apply it, or be sent it | Be sent it. The history does not record held messages, so only the server's part can be demanded. |
+| Is a pass evidence? | A violation count alone, or a count of cases too | Cases too. The first real history had no violations, and four of its eleven checks had nothing to examine. |
+| Sort by device, or stream? | Sorting needs disk and a second pass | Stream each file on its own thread into primitive arrays by device. One device's rows are in one file, so there are no locks. Only P2 keeps a list: 24 bytes per distinct command. |
+| When may a region make no progress? | Model elections exactly, or excuse every possible outage | Excuse them: two impaired nodes, or 30 s after a restart. The history does not list a cell's members, so it cannot be exact. |
+
+## Wrong guesses
+
+- P7 was to compare each row's energy with the acknowledged readings. The simulator merged a device's acknowledgements into one
+  run that straddled the event's window, so that comparison could never have fired. Runs are now cut where curtailment starts
+  and ends.
+- A rule that no appliance curtails before its event's start was dropped: a ramp-in begins earlier, and the history does not
+  record its length.
+- A result row's own reading count includes the history that its baseline uses, not only the window. The history records the
+  count of credited intervals instead.
+
+Each checker has tests with a violating history, which must trip that checker and no other, and with the nearest legal one.
+These are written histories. Injecting the bugs into running servers is still open.
