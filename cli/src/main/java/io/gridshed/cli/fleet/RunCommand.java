@@ -53,8 +53,12 @@ final class RunCommand implements Callable<Integer> {
             description = "The output of 'device credentials' (default: export it through the operator API).")
     private @Nullable Path credentialsFile;
 
-    @Option(names = "--shard", paramLabel = "I/N", description = "Run only part I of N, where I counts from 0.")
-    private String shardText = "0/1";
+    @Option(
+            names = "--shard",
+            converter = ShardConverter.class,
+            paramLabel = "I/N",
+            description = "Run only part I of N, where I counts from 0.")
+    private Shard shard = Shard.WHOLE_FLEET;
 
     @Option(names = "--output", paramLabel = "DIR", description = "Write this shard's part of the history.")
     private @Nullable Path outputDirectory;
@@ -67,7 +71,7 @@ final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Shard shard = parseOptions();
+        checkOptions();
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         var population =
                 new Population(definition.readScenario(directory.readConfig()).getFleetDefinition());
@@ -97,17 +101,12 @@ final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private Shard parseOptions() {
+    private void checkOptions() {
         if (shouldEnroll && credentialsFile != null) {
             throw new InvalidInputException("--enroll and --credentials exclude each other");
         }
         if (durationSeconds < 0 || threadCount < 0) {
             throw new InvalidInputException("--duration-s and --threads must not be negative");
-        }
-        try {
-            return Shard.parse(shardText);
-        } catch (IllegalArgumentException e) {
-            throw new InvalidInputException("--" + e.getMessage(), e);
         }
     }
 

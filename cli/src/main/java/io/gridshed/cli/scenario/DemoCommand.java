@@ -8,8 +8,10 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.common.ClusterAccess;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.runner.LocalDeployment;
+import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
@@ -63,11 +65,13 @@ public final class DemoCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         ClusterDirectory directory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
         try (var deployment = LocalDeployment.start(resolved.scenario(), directory, output::println)) {
-            var runner = new ScenarioRunner(resolved.scenario(), deployment, outputDirectory, output::println);
-            int exitStatus = RunSummary.printSummary(runner.runScenario(), output);
+            var runner = new ScenarioRunner(resolved.scenario(), deployment, Shard.WHOLE_FLEET, output::println);
+            runner.recordHistory(outputDirectory, /* startTime= */ null);
+            int exitStatus =
+                    RunSummary.printSummary(RunResult.evaluateHistory(outputDirectory, output::println), output);
             if (isKept) {
                 try (var history = HistoryWriter.create(outputDirectory.resolve("kept-fleet"));
-                        var _ = runner.restartFleet(history)) {
+                        var _ = runner.startFleet(/* shouldEnroll= */ false, history)) {
                     output.println();
                     ClusterAccess.printAccess(output, directory);
                     output.println("The cluster and the fleet keep running. Press Ctrl-C to stop them.");

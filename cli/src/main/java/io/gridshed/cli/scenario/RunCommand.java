@@ -1,11 +1,19 @@
 package io.gridshed.cli.scenario;
 
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.fleet.ShardConverter;
+import io.gridshed.simulator.fleet.Shard;
+import io.gridshed.simulator.runner.Deployment;
+import io.gridshed.simulator.runner.ExistingDeployment;
 import io.gridshed.simulator.runner.LocalDeployment;
+import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -46,16 +54,51 @@ final class RunCommand implements Callable<Integer> {
             description = "Replaces any key of the file, for example fleet.load_model=statistical.")
     private Map<String, String> valuesByKey = new LinkedHashMap<>();
 
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "Use this running cluster instead of starting one. Steps on servers are skipped.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--shard",
+            converter = ShardConverter.class,
+            paramLabel = "I/N",
+            description = "Run only part I of N of the fleet. Shard 0 enrolls the fleet and acts as the operator.")
+    private Shard shard = Shard.WHOLE_FLEET;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "ISO",
+            description = "The timeline's time 0, the same for all shards (default: when the fleet is ready).")
+    private @Nullable Instant startTime;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ScenarioFiles.Resolved resolved =
                 ScenarioFiles.readScenario(file, new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey));
         Consumer<String> progress = command.commandLine().getErr()::println;
-        ClusterDirectory directory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
-        ScenarioRunner.RunResult result;
-        try (var deployment = LocalDeployment.start(resolved.scenario(), directory, progress)) {
-            result = new ScenarioRunner(resolved.scenario(), deployment, outputDirectory, progress).runScenario();
+        checkShard();
+        ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
+        try (Deployment deployment = dataDirectory == null
+                ? LocalDeployment.start(resolved.scenario(), localDirectory, progress)
+                : new ExistingDeployment(resolved.scenario(), ClusterDirectory.at(dataDirectory))) {
+            new ScenarioRunner(resolved.scenario(), deployment, shard, progress)
+                    .recordHistory(outputDirectory, startTime);
         }
-        return RunSummary.printSummary(result, command.commandLine().getOut());
+        if (shard.count() > 1) {
+            progress.accept(
+                    "Copy the output of all shards into one directory, and run 'gridshed scenario report' on it.");
+            return ExitStatus.SUCCESS;
+        }
+        return RunSummary.printSummary(
+                RunResult.evaluateHistory(outputDirectory, progress),
+                command.commandLine().getOut());
+    }
+
+    private void checkShard() {
+        if (shard.count() > 1 && (dataDirectory == null || startTime == null)) {
+            throw new InvalidInputException("--shard needs --data-dir and --start-at");
+        }
     }
 }

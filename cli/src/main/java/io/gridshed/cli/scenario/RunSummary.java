@@ -2,7 +2,7 @@ package io.gridshed.cli.scenario;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.simulator.report.Report;
-import io.gridshed.simulator.runner.ScenarioRunner;
+import io.gridshed.simulator.runner.RunResult;
 import java.io.PrintWriter;
 import java.util.Locale;
 
@@ -11,7 +11,7 @@ final class RunSummary {
     private RunSummary() {}
 
     /** Returns the run's exit status. */
-    static int printSummary(ScenarioRunner.RunResult result, PrintWriter output) {
+    static int printSummary(RunResult result, PrintWriter output) {
         Report report = result.report();
         output.println();
         for (Report.Step step : report.steps()) {

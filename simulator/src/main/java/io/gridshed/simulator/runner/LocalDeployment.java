@@ -8,7 +8,9 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.simulator.fault.FaultyCluster;
 import io.gridshed.simulator.fault.ServerNetwork;
 import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.fault.ServerStepRunner;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A scenario's cluster on this machine, with its delays and clock offsets. No node outlives this process. */
-public final class LocalDeployment implements AutoCloseable {
+public final class LocalDeployment implements Deployment {
     private final ClusterDirectory directory;
     private final FaultyCluster cluster;
     private final ClusterMonitor monitor;
@@ -63,32 +65,34 @@ public final class LocalDeployment implements AutoCloseable {
         }
     }
 
+    @Override
     public ClusterDirectory getDirectory() {
         return directory;
     }
 
-    FaultyCluster getCluster() {
-        return cluster;
-    }
-
-    ClusterMonitor getMonitor() {
-        return monitor;
-    }
-
     /** Saves the disks that the timeline's restarts will need. */
-    void prepareTimeline(Scenario scenario) throws IOException, InterruptedException {
+    @Override
+    public ServerStepExecutor prepareTimeline(
+            Scenario scenario, HistoryWriter history, Consumer<String> progressListener)
+            throws IOException, InterruptedException {
         if (scenario.timeline().stream()
                 .anyMatch(step -> step.action() instanceof Step.OnServers(ServerStep.Restart restart)
                         && restart.disk() == ServerStep.Disk.OLD)) {
             cluster.saveDisks();
             monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
         }
+        return new ServerStepRunner(cluster, monitor, history, progressListener)::runStep;
     }
 
-    /** Ends all faults, and returns when every node is ready again. */
-    void recoverCluster() throws IOException, InterruptedException {
+    @Override
+    public List<String> recoverCluster() throws IOException, InterruptedException {
+        List<String> crashes = cluster.findCrashedNodeIds().stream()
+                .map(id -> "node " + id + " stopped without an injected fault; see "
+                        + cluster.getProcesses().getLogFile(id))
+                .toList();
         cluster.endFaults();
         monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
+        return crashes;
     }
 
     @Override

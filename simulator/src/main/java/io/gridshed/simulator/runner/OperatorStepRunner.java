@@ -63,6 +63,18 @@ final class OperatorStepRunner {
         }
     }
 
+    /** Keeps the fleet of a shard that does not act as the operator in step with the one that does. */
+    void observeStep(Step step, OperatorStep action, int stepIndex) {
+        for (OperatorRequest request : createRequests(step, action, stepIndex)) {
+            String destinationRegion = request.getDestinationRegion();
+            if (destinationRegion != null) {
+                fleet.recordMove(request.deviceIds(), destinationRegion);
+            }
+        }
+        fleet.recordOperatorChange(ReferenceClock.getMicros());
+        fleet.logAcknowledgedReadings();
+    }
+
     private List<String> getEventIds(String eventId) {
         return eventId.equals(OperatorStep.ALL) ? sender.getAcceptedEventIds() : List.of(eventId);
     }

@@ -8,13 +8,16 @@ import java.util.function.Consumer;
 
 /** The progress lines of a timeline, and the failures that the history's checkers cannot see. Thread-safe. */
 final class RunLog {
-    private final long startMicros;
+    private volatile long startMicros = ReferenceClock.getMicros();
     private final Consumer<String> progressListener;
     private final List<String> violations = new CopyOnWriteArrayList<>();
 
-    RunLog(long startMicros, Consumer<String> progressListener) {
-        this.startMicros = startMicros;
+    RunLog(Consumer<String> progressListener) {
         this.progressListener = progressListener;
+    }
+
+    void setStartMicros(long startMicros) {
+        this.startMicros = startMicros;
     }
 
     long getStartMicros() {

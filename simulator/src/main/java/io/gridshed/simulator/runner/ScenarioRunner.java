@@ -1,14 +1,15 @@
 package io.gridshed.simulator.runner;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.RateLimiter;
+import io.gridshed.api.cluster.Polling;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.simulator.check.CheckReport;
-import io.gridshed.simulator.check.HistoryChecker;
-import io.gridshed.simulator.fault.ServerStepRunner;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;
@@ -17,11 +18,8 @@ import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.SimulatedFleet;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.step.DeviceStep;
-import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
-import io.gridshed.simulator.report.Report;
-import io.gridshed.simulator.report.ReportBuilder;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import io.gridshed.simulator.scenario.Step;
@@ -29,35 +27,35 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a scenario on a local cluster: enrolls the fleet, runs the timeline, checks the history and reports. */
+/**
+ * Plays a scenario against a cluster and records its history. A fleet on several machines runs one of these per shard,
+ * with a common start time. Shard 0 also enrolls the fleet and acts as the operator.
+ */
 public final class ScenarioRunner {
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration ENROLLMENT_TIMEOUT = Duration.ofMinutes(30);
     private static final double PROGRESS_LINES_PER_SECOND = 0.2;
-
-    /** @param violations one description per unexpected response or crashed node */
-    public record RunResult(Report report, CheckReport check, List<String> violations) {}
 
     private final Scenario scenario;
     private final Population population;
-    private final LocalDeployment deployment;
-    private final Path outputDirectory;
+    private final Deployment deployment;
+    private final Shard shard;
     private final Consumer<String> progressListener;
 
-    /** @param outputDirectory receives the history and {@code report.json} */
-    public ScenarioRunner(
-            Scenario scenario, LocalDeployment deployment, Path outputDirectory, Consumer<String> progressListener) {
+    public ScenarioRunner(Scenario scenario, Deployment deployment, Shard shard, Consumer<String> progressListener) {
         this.scenario = scenario;
         population = new Population(scenario.getFleetDefinition());
         this.deployment = deployment;
-        this.outputDirectory = outputDirectory;
+        this.shard = shard;
         this.progressListener = progressListener;
     }
 
-    /** Creates the output directory with the scenario as it runs, and returns where its cluster belongs. */
+    /** Creates the output directory with the scenario as it runs, and returns where a local cluster belongs. */
     public static ClusterDirectory prepareOutput(ScenarioFiles.Resolved resolved, Path outputDirectory)
             throws IOException {
         try (Stream<Path> entries = Files.list(Files.createDirectories(outputDirectory))) {
@@ -69,51 +67,48 @@ public final class ScenarioRunner {
         return ClusterDirectory.at(outputDirectory.resolve("cluster"));
     }
 
-    public RunResult runScenario() throws IOException, InterruptedException {
-        List<String> violations = recordHistory();
-        progressListener.accept("Checking the history");
-        var history = new HistoryReader(outputDirectory);
-        CheckReport check = HistoryChecker.checkHistory(history, throttleProgress());
-        Files.writeString(outputDirectory.resolve("check.txt"), check.formatSummary());
-        Report report = ReportBuilder.buildReport(history, check.getViolationCount() + violations.size());
-        Mappers.JSON
-                .writerWithDefaultPrettyPrinter()
-                .writeValue(outputDirectory.resolve("report.json").toFile(), report);
-        return new RunResult(report, check, violations);
-    }
-
-    /** Starts the scenario's devices again after {@link #runScenario}, with no timeline. */
-    public Fleet restartFleet(HistoryWriter history) throws IOException {
-        try (var center = OperatorClient.connect(deployment.getDirectory(), ClusterConfig.CENTER)) {
-            return startFleet(Enrollment.exportCredentials(center, getFleetDirectory()), history);
-        }
-    }
-
-    private Consumer<String> throttleProgress() {
-        RateLimiter limiter = RateLimiter.create(PROGRESS_LINES_PER_SECOND);
-        return line -> {
-            if (limiter.tryAcquire()) {
-                progressListener.accept(line);
+    /** @param startTime the timeline's time 0; null to start as soon as the fleet is ready */
+    public void recordHistory(Path outputDirectory, @Nullable Instant startTime)
+            throws IOException, InterruptedException {
+        boolean isOperator = shard.index() == 0;
+        try (HistoryWriter history = isOperator
+                        ? HistoryWriter.create(outputDirectory)
+                        : HistoryWriter.createForShard(outputDirectory, shard.index());
+                Fleet fleet = startFleet(isOperator, history)) {
+            waitUntilReady(fleet);
+            RunLog log = new RunLog(progressListener);
+            Deployment.ServerStepExecutor serverSteps =
+                    deployment.prepareTimeline(scenario, history, log::printProgress);
+            log.setStartMicros(getStartMicros(startTime));
+            try (var run = new TimelineRun(
+                    scenario, deployment.getDirectory(), fleet, history, log, serverSteps, isOperator)) {
+                run.runTimeline();
+                if (isOperator) {
+                    deployment.recoverCluster().forEach(log::addViolation);
+                    run.recordServerState();
+                    Files.write(outputDirectory.resolve(RunResult.VIOLATIONS_FILE), log.getViolations());
+                }
             }
-        };
-    }
-
-    private Path getFleetDirectory() {
-        return deployment.getDirectory().resolve("fleet");
-    }
-
-    /** Enrolls the fleet through the operator API, and returns its credentials file. */
-    private Path enrollFleet() throws IOException {
-        try (var center = OperatorClient.connect(deployment.getDirectory(), ClusterConfig.CENTER)) {
-            return Enrollment.enrollFleet(population, center, getFleetDirectory(), throttleProgress());
         }
     }
 
-    private Fleet startFleet(Path credentialsFile, HistoryWriter history) throws IOException {
+    /** Starts this shard's devices, with credentials from the operator API. */
+    public Fleet startFleet(boolean shouldEnroll, HistoryWriter history) throws IOException {
         ClusterDirectory directory = deployment.getDirectory();
+        Path workDirectory = Files.createDirectories(directory.resolve("fleet"));
+        Path credentialsFile;
+        try (var center = OperatorClient.connect(directory, ClusterConfig.CENTER)) {
+            if (shouldEnroll) {
+                credentialsFile =
+                        Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
+            } else {
+                waitUntilEnrolled(center);
+                credentialsFile = Enrollment.exportCredentials(center, workDirectory);
+            }
+        }
         return SimulatedFleet.start(new FleetOptions(
                 population,
-                Shard.WHOLE_FLEET,
+                shard,
                 credentialsFile,
                 directory.getSecrets().getAuthorityCertificateFile(),
                 history,
@@ -122,29 +117,47 @@ public final class ScenarioRunner {
                         .anyMatch(step -> step.action() instanceof Step.OnDevices(DeviceStep.InjectReadingFaults _))));
     }
 
-    private List<String> recordHistory() throws IOException, InterruptedException {
-        try (var history = HistoryWriter.create(outputDirectory);
-                Fleet fleet = startFleet(enrollFleet(), history)) {
-            Consumer<String> connectionListener = throttleProgress();
-            FleetProgress progress =
-                    fleet.awaitReady(STALL_TIMEOUT, state -> connectionListener.accept(state.toString()));
-            if (!progress.isReady()) {
-                throw new IOException("The fleet stopped making progress: " + progress);
+    static Consumer<String> throttleProgress(Consumer<String> listener) {
+        RateLimiter limiter = RateLimiter.create(PROGRESS_LINES_PER_SECOND);
+        return line -> {
+            if (limiter.tryAcquire()) {
+                listener.accept(line);
             }
-            deployment.prepareTimeline(scenario);
-            var log = new RunLog(ReferenceClock.getMicros(), progressListener);
-            var serverSteps =
-                    new ServerStepRunner(deployment.getCluster(), deployment.getMonitor(), history, log::printProgress);
-            try (var run = new TimelineRun(scenario, deployment.getDirectory(), fleet, history, log, serverSteps)) {
-                run.runTimeline();
-                for (String nodeId : deployment.getCluster().findCrashedNodeIds()) {
-                    Path logFile = deployment.getCluster().getProcesses().getLogFile(nodeId);
-                    log.addViolation("node " + nodeId + " stopped without an injected fault; see " + logFile);
-                }
-                deployment.recoverCluster();
-                run.recordServerState();
+        };
+    }
+
+    /** An import commits its rows in order, so the last device is the last to appear. */
+    private void waitUntilEnrolled(OperatorClient center) throws IOException {
+        String lastDeviceId = Population.formatDeviceId(scenario.deviceCount() - 1);
+        boolean isEnrolled = Polling.waitUntil(ENROLLMENT_TIMEOUT, () -> {
+            try {
+                center.send(ApiRequest.of("GET", "/v1/devices/{}", lastDeviceId), JsonNode.class);
+                return true;
+            } catch (ProblemException _) {
+                return false;
             }
-            return log.getViolations();
+        });
+        if (!isEnrolled) {
+            throw new IOException("Device " + lastDeviceId + " is not enrolled. Is shard 0 running?");
         }
+    }
+
+    private void waitUntilReady(Fleet fleet) throws IOException, InterruptedException {
+        Consumer<String> listener = throttleProgress(progressListener);
+        FleetProgress progress = fleet.awaitReady(STALL_TIMEOUT, state -> listener.accept(state.toString()));
+        if (!progress.isReady()) {
+            throw new IOException("The fleet stopped making progress: " + progress);
+        }
+        progressListener.accept(progress.toString());
+    }
+
+    private static long getStartMicros(@Nullable Instant startTime) throws IOException {
+        long nowMicros = ReferenceClock.getMicros();
+        long startMicros = startTime == null ? nowMicros : ReferenceClock.toMicros(startTime);
+        if (startMicros < nowMicros) {
+            throw new IOException("The fleet was ready %d s after the start time %s. Choose a later one."
+                    .formatted(Math.ceilDiv(nowMicros - startMicros, 1_000_000), startTime));
+        }
+        return startMicros;
     }
 }

@@ -4,7 +4,6 @@ import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.simulator.fault.ServerStep;
-import io.gridshed.simulator.fault.ServerStepRunner;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryFile;
@@ -25,7 +24,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final Fleet fleet;
     private final HistoryWriter history;
     private final RunLog log;
-    private final ServerStepRunner serverSteps;
+    private final Deployment.ServerStepExecutor serverSteps;
+    private final boolean isOperator;
     private final Map<String, OperatorClient> clientsBySite;
     private final OperatorClient center;
     private final RequestSender sender;
@@ -39,7 +39,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             Fleet fleet,
             HistoryWriter history,
             RunLog log,
-            ServerStepRunner serverSteps) {
+            Deployment.ServerStepExecutor serverSteps,
+            boolean isOperator) {
+        this.isOperator = isOperator;
         this.scenario = scenario;
         this.fleet = fleet;
         this.history = history;
@@ -70,7 +72,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         fleet.startTimeline();
         try (fleet;
                 monitor) {
-            monitor.startPolling();
+            if (isOperator) {
+                monitor.startPolling();
+            }
             new Timeline(scenario, log.getStartMicros(), this).runSteps();
         }
     }
@@ -85,7 +89,10 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
 
     @Override
     public void waitForTrigger(Step step, Step.Trigger trigger, long dueMicros) throws InterruptedException {
-        monitor.waitForTrigger(trigger, dueMicros);
+        // Another shard does not see the rounds, so its step runs at at_s.
+        if (isOperator) {
+            monitor.waitForTrigger(trigger, dueMicros);
+        }
     }
 
     @Override
@@ -96,6 +103,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                 log.printProgress(step.source().path("action").asText());
             }
             case Step.OnServers(ServerStep action) -> serverSteps.runStep(action, step.saveAs(), startedCallback);
+            case Step.ByOperator action when !isOperator -> operatorSteps.observeStep(step, action.step(), stepIndex);
             case Step.ByOperator action -> operatorSteps.runStep(step, action, stepIndex, startedCallback);
         }
     }

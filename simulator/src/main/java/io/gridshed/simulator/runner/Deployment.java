@@ -1,0 +1,31 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.scenario.Scenario;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The running cluster against which a scenario is played. */
+public interface Deployment extends AutoCloseable {
+    /** Performs the steps that act on servers. */
+    interface ServerStepExecutor {
+        void runStep(ServerStep step, @Nullable String saveAs, Runnable startedCallback)
+                throws IOException, InterruptedException;
+    }
+
+    ClusterDirectory getDirectory();
+
+    /** Called when the fleet is ready, just before the timeline starts. */
+    ServerStepExecutor prepareTimeline(Scenario scenario, HistoryWriter history, Consumer<String> progressListener)
+            throws IOException, InterruptedException;
+
+    /** Returns when every site can be read again, with a description of each node that crashed by itself. */
+    List<String> recoverCluster() throws IOException, InterruptedException;
+
+    @Override
+    void close();
+}

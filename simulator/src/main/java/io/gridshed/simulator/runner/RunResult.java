@@ -1,0 +1,37 @@
+package io.gridshed.simulator.runner;
+
+import io.gridshed.api.format.Mappers;
+import io.gridshed.simulator.check.CheckReport;
+import io.gridshed.simulator.check.HistoryChecker;
+import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.report.Report;
+import io.gridshed.simulator.report.ReportBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The evaluation of a complete history.
+ *
+ * @param violations one description per unexpected response or crashed node
+ */
+public record RunResult(Report report, CheckReport check, List<String> violations) {
+    /** The file in which a run lists the violations that only it could observe, one per line. */
+    static final String VIOLATIONS_FILE = "run-violations.txt";
+
+    /** Checks the history in {@code directory}, and writes {@code check.txt} and {@code report.json} there. */
+    public static RunResult evaluateHistory(Path directory, Consumer<String> progressListener) throws IOException {
+        progressListener.accept("Checking the history");
+        var history = new HistoryReader(directory);
+        CheckReport check = HistoryChecker.checkHistory(history, ScenarioRunner.throttleProgress(progressListener));
+        Files.writeString(directory.resolve("check.txt"), check.formatSummary());
+        List<String> violations = Files.readAllLines(directory.resolve(VIOLATIONS_FILE));
+        Report report = ReportBuilder.buildReport(history, check.getViolationCount() + violations.size());
+        Mappers.JSON
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(directory.resolve("report.json").toFile(), report);
+        return new RunResult(report, check, violations);
+    }
+}
