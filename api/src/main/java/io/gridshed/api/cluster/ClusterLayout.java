@@ -1,5 +1,7 @@
 package io.gridshed.api.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
@@ -16,8 +18,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
- * The shape of a cluster on one machine, from which its configuration follows. Nodes are named {@code SITE-1},
- * {@code SITE-2} and so on, and listen on the loopback address.
+ * The shape of a cluster, from which its configuration follows. Nodes are named {@code SITE-1},
+ * {@code SITE-2} and so on.
  */
 public record ClusterLayout(
         List<String> regions,
@@ -27,22 +29,40 @@ public record ClusterLayout(
         int nonVotersPerRegion,
         int readingIntervalS) {
     public static final String LOOPBACK_ADDRESS = "127.0.0.1";
+    private static final String WILDCARD_ADDRESS = "0.0.0.0";
 
     // Below the usual ephemeral ranges, so that an outgoing connection cannot take a port while its node restarts.
     private static final int MIN_RANDOM_PORT = 10_000;
     private static final int MAX_RANDOM_PORT = 16_000;
     private static final int MAX_PORT_ATTEMPTS = 100;
 
+    /** Returns a configuration in which every node listens on the loopback address. */
     public ClusterConfig createConfig(int basePort) {
         List<NodeConfig> nodes = new ArrayList<>();
         addNodes(nodes, ClusterConfig.CENTER, centerNodeCount, 0, basePort);
         for (String region : regions) {
             addNodes(nodes, region, votersPerRegion, nonVotersPerRegion, basePort);
         }
-        List<RegionConfig> regionConfigs = regions.stream()
-                .map(name -> new RegionConfig(name, timeZone, List.of()))
-                .toList();
-        return new ClusterConfig(ClusterConfig.FORMAT_VERSION, readingIntervalS, regionConfigs, nodes, Map.of());
+        return assembleConfig(nodes);
+    }
+
+    /**
+     * Returns a configuration for real hosts, on which nodes listen on every interface. The counts of voters are ignored:
+     * each site gets a node per host, of which the last {@link #nonVotersPerRegion} of a region do not vote. A host that
+     * is named again gets the next range of ports.
+     */
+    public ClusterConfig createConfigOnHosts(Map<String, List<String>> hostsBySite, int basePort) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        Multiset<String> usedHosts = HashMultiset.create();
+        hostsBySite.forEach((site, hosts) -> {
+            int voterCount = hosts.size() - (site.equals(ClusterConfig.CENTER) ? 0 : nonVotersPerRegion);
+            for (int number = 1; number <= hosts.size(); number++) {
+                String host = hosts.get(number - 1);
+                int port = basePort + usedHosts.add(host, 1) * NodePort.COUNT;
+                nodes.add(createNode(site, number, voterCount, host, WILDCARD_ADDRESS, port));
+            }
+        });
+        return assembleConfig(nodes);
     }
 
     /** Returns a configuration on a random range of ports that are free now. */
@@ -58,17 +78,24 @@ public record ClusterLayout(
                 .formatted(portCount, MIN_RANDOM_PORT, MAX_RANDOM_PORT));
     }
 
+    private ClusterConfig assembleConfig(List<NodeConfig> nodes) {
+        List<RegionConfig> regionConfigs = regions.stream()
+                .map(name -> new RegionConfig(name, timeZone, List.of()))
+                .toList();
+        return new ClusterConfig(ClusterConfig.FORMAT_VERSION, readingIntervalS, regionConfigs, nodes, Map.of());
+    }
+
     private static void addNodes(List<NodeConfig> nodes, String site, int voterCount, int nonVoterCount, int basePort) {
         for (int number = 1; number <= voterCount + nonVoterCount; number++) {
-            nodes.add(new NodeConfig(
-                    site + "-" + number,
-                    site,
-                    number <= voterCount ? NodeConfig.Role.VOTER : NodeConfig.Role.NON_VOTER,
-                    LOOPBACK_ADDRESS,
-                    LOOPBACK_ADDRESS,
-                    LOOPBACK_ADDRESS,
-                    basePort + nodes.size() * NodePort.COUNT));
+            int port = basePort + nodes.size() * NodePort.COUNT;
+            nodes.add(createNode(site, number, voterCount, LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, port));
         }
+    }
+
+    private static NodeConfig createNode(
+            String site, int number, int voterCount, String host, String bindHost, int basePort) {
+        NodeConfig.Role role = number <= voterCount ? NodeConfig.Role.VOTER : NodeConfig.Role.NON_VOTER;
+        return new NodeConfig(site + "-" + number, site, role, host, bindHost, host, basePort);
     }
 
     private static boolean isPortFree(int port) {

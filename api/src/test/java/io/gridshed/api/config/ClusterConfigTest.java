@@ -48,6 +48,17 @@ class ClusterConfigTest {
     }
 
     @Test
+    void givesARepeatedHostTheNextPorts() {
+        ClusterConfig config = new ClusterLayout(List.of("north"), ZoneId.of("UTC"), 3, 3, 1, 300)
+                .createConfigOnHosts(Map.of("center", List.of("a"), "north", List.of("b", "b")), 7400);
+
+        assertThat(config.getSiteNodes("north"))
+                .containsExactly(
+                        new NodeConfig("north-1", "north", NodeConfig.Role.VOTER, "b", "0.0.0.0", "b", 7400),
+                        new NodeConfig("north-2", "north", NodeConfig.Role.NON_VOTER, "b", "0.0.0.0", "b", 7407));
+    }
+
+    @Test
     void mergesSettingsOverTheirDefaults() {
         var defaults = new ExampleSettings(10, "fast");
 

@@ -1,11 +1,15 @@
 package io.gridshed.cli.cluster;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.InvalidInputException;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -64,10 +68,27 @@ final class LayoutOptions {
             description = "The interval grid of readings. It cannot change later.")
     private int readingIntervalSeconds;
 
+    @Option(
+            names = "--hosts",
+            paramLabel = "SITE=HOST,HOST,...",
+            description =
+                    "Put a site's nodes on these hosts instead of this machine. Give it once for center and once per region; it replaces --regions and the counts of voters.")
+    private Map<String, String> hostListBySite = new LinkedHashMap<>();
+
     ClusterConfig createConfig() throws IOException {
+        List<String> regionNames = hostListBySite.isEmpty()
+                ? regions
+                : hostListBySite.keySet().stream()
+                        .filter(site -> !site.equals(ClusterConfig.CENTER))
+                        .toList();
         var layout = new ClusterLayout(
-                regions, timeZone, centerNodeCount, votersPerRegion, nonVotersPerRegion, readingIntervalSeconds);
+                regionNames, timeZone, centerNodeCount, votersPerRegion, nonVotersPerRegion, readingIntervalSeconds);
         try {
+            if (!hostListBySite.isEmpty()) {
+                Splitter splitter = Splitter.on(',').trimResults().omitEmptyStrings();
+                return layout.createConfigOnHosts(
+                        Maps.transformValues(hostListBySite, splitter::splitToList), basePort);
+            }
             return basePort == 0 ? layout.createConfigOnFreePorts() : layout.createConfig(basePort);
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("Invalid cluster: " + e.getMessage(), e);
