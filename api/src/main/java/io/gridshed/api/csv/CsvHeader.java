@@ -13,9 +13,10 @@ import java.util.Locale;
  *
  * @param columnKeys the column names as {@link #toKey} normalizes them
  */
-record CsvHeader(char separator, long lineNumber, List<String> columnKeys) {
+record CsvHeader(char separator, long lineNumber, List<String> columnNames, List<String> columnKeys) {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+    private static final CharMatcher DECORATION = CharMatcher.whitespace().or(CharMatcher.anyOf("\"\uFEFF"));
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
     /** Consumes {@code lines} up to and including the header. */
@@ -27,15 +28,14 @@ record CsvHeader(char separator, long lineNumber, List<String> columnKeys) {
                 lineNumber <= MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null;
                 lineNumber++) {
             for (char separator : SEPARATORS) {
-                List<String> keys = Splitter.on(separator)
-                        .splitToStream(line)
-                        .map(CsvHeader::toKey)
-                        .toList();
+                List<String> names =
+                        Splitter.on(separator).trimResults(DECORATION).splitToList(line);
+                List<String> keys = names.stream().map(CsvHeader::toKey).toList();
                 List<String> missing = requiredColumns.stream()
                         .filter(column -> !keys.contains(toKey(column)))
                         .toList();
                 if (missing.isEmpty()) {
-                    return new CsvHeader(separator, lineNumber, keys);
+                    return new CsvHeader(separator, lineNumber, names, keys);
                 }
                 if (missing.size() < fewestMissing.size()) {
                     fewestMissing = missing;

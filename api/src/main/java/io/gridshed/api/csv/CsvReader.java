@@ -22,8 +22,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ public final class CsvReader implements Closeable {
     private final CsvHeader header;
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
+    private final Set<String> requestedKeys = new HashSet<>();
     private long lineNumber;
 
     private CsvReader(BufferedReader lines, String sourceName, List<String> requiredColumns) throws IOException {
@@ -99,7 +102,15 @@ public final class CsvReader implements Closeable {
             throw new InvalidInputException(
                     "%s, line %d: the header has the column %s twice".formatted(sourceName, header.lineNumber(), name));
         }
+        requestedKeys.add(key);
         return new Column(name, index);
+    }
+
+    /** Returns the names in the header for which {@link #getColumn} was not called. */
+    public List<String> getIgnoredColumns() {
+        return header.columnNames().stream()
+                .filter(name -> !name.isEmpty() && !requestedKeys.contains(CsvHeader.toKey(name)))
+                .toList();
     }
 
     /** Advances to the next row that has a value, and returns false at the end of the file. */

@@ -1,12 +1,16 @@
 package io.gridshed.api.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Problem;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Request;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -15,12 +19,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Sends requests to whichever node of a site answers, starting with the one that answered last. Thread-safe. */
 final class ApiTransport implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final long MAX_IMMEDIATE_BODY_BYTES = 64 << 10;
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final List<URI> nodes;
@@ -51,31 +61,16 @@ final class ApiTransport implements AutoCloseable {
      */
     InputStream openResponse(ApiRequest request) {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        int firstIndex = preferredIndex;
         try {
-            for (int attemptCount = 1; ; attemptCount++) {
-                int nodeIndex = (firstIndex + attemptCount - 1) % nodes.size();
-                Problem problem;
+            while (true) {
                 try {
-                    HttpResponse<InputStream> response = http.send(
-                            buildRequest(nodes.get(nodeIndex), request), HttpResponse.BodyHandlers.ofInputStream());
-                    if (response.statusCode() / 100 == 2) {
-                        preferredIndex = nodeIndex;
-                        return response.body();
+                    return tryEveryNode(request);
+                } catch (ProblemException e) {
+                    if (!isRetryable(e.getProblem()) || System.nanoTime() - deadlineNanos >= 0) {
+                        throw e;
                     }
-                    problem = readProblem(response);
-                } catch (IOException e) {
-                    problem = ProblemType.UNAVAILABLE.createProblem(
-                            "No node answered; the last attempt, on %s, failed with %s"
-                                    .formatted(nodes.get(nodeIndex), e));
                 }
-                boolean isRetryable = problem.status() == 503 || problem.status() == 504;
-                if (!isRetryable || (attemptCount >= nodes.size() && System.nanoTime() - deadlineNanos >= 0)) {
-                    throw new ProblemException(problem);
-                }
-                if (attemptCount % nodes.size() == 0) {
-                    Thread.sleep(RETRY_DELAY);
-                }
+                Thread.sleep(RETRY_DELAY);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -86,6 +81,68 @@ final class ApiTransport implements AutoCloseable {
     @Override
     public void close() {
         http.shutdownNow();
+    }
+
+    /**
+     * Moves on to the next node when an attempt fails. A request with an idempotency key also goes there after the
+     * hedge delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout.
+     */
+    private InputStream tryEveryNode(ApiRequest request) throws InterruptedException {
+        Duration hedgeDelay =
+                request.idempotencyKey() == null ? request.attemptTimeout().multipliedBy(2) : HEDGE_DELAY;
+        var completions = new ExecutorCompletionService<InputStream>(Thread::startVirtualThread);
+        Map<Future<InputStream>, Integer> nodeIndexByAttempt = new HashMap<>();
+        int firstIndex = preferredIndex;
+        try {
+            for (int startedCount = 0; ; ) {
+                if (startedCount < nodes.size()) {
+                    int nodeIndex = (firstIndex + startedCount++) % nodes.size();
+                    nodeIndexByAttempt.put(
+                            completions.submit(() -> sendToNode(nodes.get(nodeIndex), request)), nodeIndex);
+                }
+                Future<InputStream> attempt = completions.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
+                if (attempt == null) {
+                    continue;
+                }
+                int nodeIndex = requireNonNull(nodeIndexByAttempt.remove(attempt));
+                if (attempt.state() == Future.State.SUCCESS) {
+                    preferredIndex = nodeIndex;
+                    return attempt.resultNow();
+                }
+                Throwable failure = attempt.exceptionNow();
+                boolean isLastAttempt = startedCount == nodes.size() && nodeIndexByAttempt.isEmpty();
+                if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
+                    Throwables.throwIfUnchecked(failure);
+                    throw new IllegalStateException(failure);
+                }
+            }
+        } finally {
+            nodeIndexByAttempt.keySet().forEach(attempt -> attempt.cancel(true));
+        }
+    }
+
+    private InputStream sendToNode(URI node, ApiRequest request) throws InterruptedException {
+        try {
+            HttpResponse<InputStream> response =
+                    http.send(buildRequest(node, request), HttpResponse.BodyHandlers.ofInputStream());
+            if (response.statusCode() / 100 != 2) {
+                throw new ProblemException(readProblem(response));
+            }
+            if (request.idempotencyKey() == null) {
+                return response.body();
+            }
+            // The answer to a change is small. Reading it here frees the connection of an attempt that comes second.
+            try (InputStream body = response.body()) {
+                return new ByteArrayInputStream(body.readAllBytes());
+            }
+        } catch (IOException e) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "No node answered; the last attempt, on %s, failed with %s".formatted(node, e));
+        }
+    }
+
+    private static boolean isRetryable(Problem problem) {
+        return problem.hasType(ProblemType.UNAVAILABLE) || problem.hasType(ProblemType.OUTCOME_UNKNOWN);
     }
 
     private HttpRequest buildRequest(URI node, ApiRequest request) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param newCount rows whose device is not enrolled yet
  * @param updatedCount rows that change an enrolled device
  * @param committedCount new and updated rows that the center has committed so far
+ * @param ignoredColumns columns of the file that mean nothing to the import, which may be misspelled
  * @param pendingBatchCount committed batches that the regions have yet to confirm
  */
 public record ImportReport(
@@ -24,4 +25,5 @@ public record ImportReport(
         long committedCount,
         long pendingBatchCount,
         Map<String, Long> rowCountByRegion,
-        List<String> pendingRegions) {}
+        List<String> pendingRegions,
+        List<String> ignoredColumns) {}

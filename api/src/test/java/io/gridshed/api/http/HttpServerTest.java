@@ -10,6 +10,7 @@ import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.EventRequest;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +64,8 @@ class HttpServerTest {
                             receivedKeys.add(request.getIdempotencyKey());
                             throw new OutcomeUnknownException("no quorum");
                         }),
+                        Route.define("POST", "/change", Role.VIEWER, "Answer")
+                                .respondWithJson(String.class, _ -> "second node"),
                         Route.define("GET", "/truncated", Role.VIEWER, "Fail late")
                                 .respondWithStream(Route.CSV, (_, output) -> {
                                     output.write("device_id\na\n".getBytes(UTF_8));
@@ -139,6 +143,25 @@ class HttpServerTest {
 
         assertThat(response.outcome()).isEqualTo(Outcome.UNKNOWN);
         assertThat(receivedKeys).containsOnly("key-1");
+    }
+
+    @Test
+    void sendsAChangeToTheNextNodeWhileTheFirstIsSilent() throws IOException {
+        var firstNodeResponse = new CompletableFuture<String>();
+        Route stalled = Route.define("POST", "/change", Role.VIEWER, "Stall")
+                .respondWithJson(String.class, _ -> firstNodeResponse.join());
+        List<NodeConfig> nodes = List.of(context.config().getNode("center-3"), context.node());
+        try (var silentContext = NodeContext.open(directory, "center-3");
+                var _ = HttpServer.start(silentContext, Map.of(), _ -> false, List.of(stalled));
+                var hedgingClient = OperatorClient.connect(directory, nodes, Duration.ZERO)) {
+            ApiRequest request =
+                    ApiRequest.of("POST", "/change").withIdempotencyKey("key-2").withAttemptTimeout(Duration.ofDays(1));
+
+            assertThat(CompletableFuture.supplyAsync(() -> hedgingClient.send(request, String.class)))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo("second node");
+            firstNodeResponse.complete("first node");
+        }
     }
 
     @Test

@@ -10,8 +10,13 @@ import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
+import java.text.Normalizer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 
 /** Checks the rows of a device file one by one, against each other and against the directory. */
 final class DeviceFileParser {
@@ -32,9 +37,9 @@ final class DeviceFileParser {
     private final Column deviceType;
     private final Column ratedKw;
     private final Column homeId;
-    private final Column substation;
-    private final Column feeder;
-    private final Column program;
+    private final GroupColumn substation;
+    private final GroupColumn feeder;
+    private final GroupColumn program;
     private final Column comfortMin;
     private final Column comfortMax;
 
@@ -46,6 +51,39 @@ final class DeviceFileParser {
 
     record Row(String region, DeviceRecord device, Change change) {}
 
+    /** A column that names a group of devices. Two spellings of one name would split the group, so they are an error. */
+    private static final class GroupColumn {
+        private static final int MAX_NAME_COUNT = 1_000_000;
+
+        private final Column column;
+        private final Set<String> names = new HashSet<>();
+        private final Map<String, String> nameByFoldedName = new HashMap<>();
+
+        GroupColumn(Column column) {
+            this.column = column;
+        }
+
+        String parseName(String enrolledName) {
+            if (!column.isPresent()) {
+                return enrolledName;
+            }
+            String name = column.getOptionalText();
+            if (names.add(name)) {
+                checkIdentifier(column, name);
+                String foldedName =
+                        Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+                String earlierName = nameByFoldedName.putIfAbsent(foldedName, name);
+                if (earlierName != null) {
+                    throw column.createError("is spelled '" + earlierName + "' in an earlier row; use one spelling");
+                }
+                if (names.size() > MAX_NAME_COUNT) {
+                    throw column.createError("exceeds the limit of " + MAX_NAME_COUNT + " different values");
+                }
+            }
+            return name;
+        }
+    }
+
     DeviceFileParser(CsvReader reader, List<String> regions, DeviceDirectory directory) {
         this.reader = reader;
         this.regions = regions;
@@ -55,9 +93,9 @@ final class DeviceFileParser {
         deviceType = reader.getColumn("device_type");
         ratedKw = reader.getColumn("rated_kw");
         homeId = reader.getColumn("home_id");
-        substation = reader.getColumn("substation");
-        feeder = reader.getColumn("feeder");
-        program = reader.getColumn("program");
+        substation = new GroupColumn(reader.getColumn("substation"));
+        feeder = new GroupColumn(reader.getColumn("feeder"));
+        program = new GroupColumn(reader.getColumn("program"));
         comfortMin = reader.getColumn("comfort_min");
         comfortMax = reader.getColumn("comfort_max");
     }
@@ -112,10 +150,10 @@ final class DeviceFileParser {
         }
         device.setDeviceType(type.ordinal())
                 .setRatedWatts((int) Math.round(kilowatts * 1000))
-                .setHomeId(parseLabel(homeId, device.getHomeId()))
-                .setSubstation(parseLabel(substation, device.getSubstation()))
-                .setFeeder(parseLabel(feeder, device.getFeeder()))
-                .setProgram(parseLabel(program, device.getProgram()))
+                .setHomeId(homeId.isPresent() ? checkIdentifier(homeId, homeId.getOptionalText()) : device.getHomeId())
+                .setSubstation(substation.parseName(device.getSubstation()))
+                .setFeeder(feeder.parseName(device.getFeeder()))
+                .setProgram(program.parseName(device.getProgram()))
                 .setComfortMinimumTenths(parseComfortBound(comfortMin, type, device.getComfortMinimumTenths()))
                 .setComfortMaximumTenths(parseComfortBound(comfortMax, type, device.getComfortMaximumTenths()));
         if (device.getComfortMaximumTenths() != 0
@@ -124,10 +162,6 @@ final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         return device.build();
-    }
-
-    private static String parseLabel(Column column, String enrolledValue) {
-        return column.isPresent() ? checkIdentifier(column, column.getOptionalText()) : enrolledValue;
     }
 
     /** The limit for thermostats rejects degrees Fahrenheit, which would disable the protection. */

@@ -197,7 +197,8 @@ public final class DeviceImporter {
                     staged.getRowCountByRegion(),
                     regions.stream()
                             .filter(region -> state.getOutbox().countItems(List.of(region), lastSequence) > 0)
-                            .toList())));
+                            .toList(),
+                    staged.getIgnoredColumns())));
         }
     }
 }

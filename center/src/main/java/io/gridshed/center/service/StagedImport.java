@@ -34,6 +34,9 @@ final class StagedImport implements Closeable {
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
 
+    private long rowCount;
+    private List<String> ignoredColumns = List.of();
+
     private static final class PartialBatch {
         final DeviceBatch.Builder batch = DeviceBatch.newBuilder();
         int byteCount;
@@ -51,6 +54,7 @@ final class StagedImport implements Closeable {
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
     void stageRows(CsvReader reader, List<String> regions, DeviceDirectory directory) throws IOException {
         var parser = new DeviceFileParser(reader, regions, directory);
+        ignoredColumns = reader.getIgnoredColumns();
         while (reader.nextRow()) {
             if (getRowCount() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -58,6 +62,7 @@ final class StagedImport implements Closeable {
             DeviceFileParser.Row row = parser.parseRow();
             rowCountByRegion.merge(row.region(), 1L, Long::sum);
             rowCountByChange[row.change().ordinal()]++;
+            rowCount++;
             if (row.change() != DeviceFileParser.Change.UNCHANGED) {
                 addDevice(row.region(), row.device());
             }
@@ -81,11 +86,15 @@ final class StagedImport implements Closeable {
     }
 
     long getRowCount() {
-        return rowCountByChange[0] + rowCountByChange[1] + rowCountByChange[2];
+        return rowCount;
     }
 
     long getRowCount(DeviceFileParser.Change change) {
         return rowCountByChange[change.ordinal()];
+    }
+
+    List<String> getIgnoredColumns() {
+        return ignoredColumns;
     }
 
     Map<String, Long> getRowCountByRegion() {

@@ -47,6 +47,7 @@ final class ImportCommand extends OperatorCommand {
                     .addField("New devices", report.newCount())
                     .addField("Updated", report.updatedCount())
                     .addField("Unchanged", report.unchangedCount())
+                    .addField("Ignored columns", report.ignoredColumns())
                     .addField("PENDING in", report.pendingRegions());
             report.rowCountByRegion().forEach((region, rowCount) -> table.addField("Rows in " + region, rowCount));
             table.print(out);

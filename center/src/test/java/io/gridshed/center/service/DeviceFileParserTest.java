@@ -1,0 +1,77 @@
+package io.gridshed.center.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.protocol.message.DeviceType;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeviceFileParserTest {
+    private static final String HEADER = "device_id,region,device_type,rated_kw,feeder,comfort_min,comfort_max\n";
+
+    @Test
+    void convertsKilowattsAndComfortLimits() throws IOException {
+        DeviceRecord device = parseRows("d1,North,Water heater,4.5,F-1,45.5,").getFirst();
+
+        assertThat(device)
+                .isEqualTo(DeviceRecord.newBuilder()
+                        .setDeviceId("d1")
+                        .setDeviceType(DeviceType.WATER_HEATER.ordinal())
+                        .setRatedWatts(4500)
+                        .setFeeder("F-1")
+                        .setComfortMinimumTenths(455)
+                        .build());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "d2,north,kiln,1,,, # device_type='kiln' is not one of [thermostat, water_heater, battery, ev_charger]",
+                "d2,north,battery,4500,,, # rated_kw='4500' must be from 0 to 350 kW",
+                "d2,north,battery,-1,,, # rated_kw='-1' must be from 0 to 350 kW",
+                "d2,north,battery,,,, # rated_kw is empty",
+                "d2,north,thermostat,1,,65,78 # comfort_min='65' must be from 0 to 45 degrees Celsius",
+                "d2,north,thermostat,1,,26,20 # comfort_max=20.0 must be above comfort_min=26.0",
+                "d2,north,battery,1,ELM,, # feeder='ELM' is spelled 'Elm' in an earlier row",
+                "d1,north,battery,1,,, # device_id='d1' is also on line 2"
+            })
+    void namesTheLineAndValueOfADefect(String row, String expectedMessage) {
+        assertThatThrownBy(() -> parseRows("d1,north,battery,5,Elm,,\n" + row))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("devices.csv, line 3: " + expectedMessage);
+    }
+
+    @Test
+    void limitsIdentifiersInBytes() throws IOException {
+        assertThat(parseRows("\u00e9".repeat(32) + ",north,battery,5")).hasSize(1);
+        assertThatThrownBy(() -> parseRows("\u00e9".repeat(33) + ",north,battery,5"))
+                .hasMessageContaining("at most 64 bytes");
+    }
+
+    private static List<DeviceRecord> parseRows(String rows) throws IOException {
+        var input = new ByteArrayInputStream((HEADER + rows).getBytes(UTF_8));
+        try (CsvReader reader = CsvReader.open(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
+            var parser = new DeviceFileParser(
+                    reader, List.of("north"), new CenterState(new ResultVersionChains()).getDirectory());
+            List<DeviceRecord> devices = new ArrayList<>();
+            while (reader.nextRow()) {
+                devices.add(parser.parseRow().device());
+            }
+            return devices;
+        }
+    }
+}
