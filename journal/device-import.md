@@ -1,0 +1,63 @@
+# Importing 5M devices
+
+## Problem
+
+A refused file must change nothing, the target is 5M devices in 30 s, and a log entry holds at most 3 MB.
+
+## Design
+
+The center parses the upload as it arrives, checks every row, and writes batches of 10,000 devices to a temporary file.
+Only then does it commit them, three in flight. Checking in the CLI was rejected because curl users need the same
+guarantee. Staging in memory was rejected because the batches are about as large as the file.
+
+The commit is not atomic. An atomic one would need staging entries on every replica and in every region, and would gain
+little: each batch is valid by itself, and importing the file again completes the work, because unchanged rows are
+skipped.
+
+The directory holds whole records, not only the region of each device. That lets the center rebuild a cell, count
+changes in a dry run, keep the values of columns that a file lacks, and resolve homes and feeders. It first had its own
+columns and a snapshot with one message per device. It now uses the regions' `DeviceTable` and its columnar snapshot.
+
+## Measurements
+
+One run each on a shared 32-core machine with a load average between 32 and 70, so these are upper bounds. 15 processes;
+a generated file of 377 MB with 5M devices, homes, substations, feeders and a program.
+
+| Step | Time |
+|---|---|
+| Upload and check | 24 s |
+| Commit at the center | 22 s |
+| Remaining delivery to the regions | 20 s |
+| Whole import | 67.5 s |
+| Dry run of 5M other devices with curl, against the full directory | 24 s |
+| Credentials of 5M devices (678 MB) with curl | 5.4 s |
+
+The live heap of a center node was 461 MiB afterwards, about 97 bytes per device. **The 30 s target is not shown.**
+
+A wrong turn: the first export of credentials took 38 s, which looked like a slow server. 34 s of it was CPU time of the
+client, which the test script had started with `-XX:TieredStopAtLevel=1`, so TLS ran without the AES intrinsics. The
+import above used that client too. That explains little of its upload time, since curl's dry run took as long.
+
+In a profile of the dry run and the export together, about 40% of the samples were in hashing, probing and encoding
+identifiers for `DeviceIdTable`, where each probe costs up to three cache misses. CSV tokenizing was about 7%.
+
+The four regions together confirmed about 5 batches per second while the center was committing, and 20 afterwards.
+Each batch waited for its confirmation entry, which queued behind import batches, and was built under the state's lock.
+
+These changes came after the measurement, and their gains have not been measured:
+
+- Confirmations are recorded for 8 batches at a time.
+- Enrollment messages are built outside the lock.
+- Staged batches are written with one system call instead of one per 4 KB.
+- Identifiers of up to 21 characters are not encoded just to check their length.
+
+Not tried yet: hash bits in the slots of `DeviceIdTable`, which would spare most misses in the check, at the center and in
+the regions; and tokenizing on one thread while another checks.
+
+## Files as people save them
+
+64 generated variants of a small device file were checked with a dry run. 32 gave the same result. 18 were refused; the
+four messages that were read named the line and value. 10 changed a value on purpose and were counted as changes. The
+other four changed the case, normalization or punctuation of a name and were counted as updates, without a warning. Two
+spellings of one feeder would silently leave devices out of an event, so a file with names that differ only in case or
+Unicode form is now refused. The check does not compare against names that are already enrolled.
