@@ -19,9 +19,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +90,7 @@ final class ApiTransport implements AutoCloseable {
         Duration hedgeDelay =
                 request.idempotencyKey() == null ? request.attemptTimeout().multipliedBy(2) : HEDGE_DELAY;
         var completions = new ExecutorCompletionService<InputStream>(Thread::startVirtualThread);
-        Map<Future<InputStream>, Integer> nodeIndexByAttempt = new HashMap<>();
+        var nodeIndexByAttempt = new IdentityHashMap<Future<InputStream>, Integer>();
         int firstIndex = preferredIndex;
         try {
             for (int startedCount = 0; ; ) {

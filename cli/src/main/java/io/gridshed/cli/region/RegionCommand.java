@@ -1,17 +1,26 @@
 package io.gridshed.cli.region;
 
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -19,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "region",
         description = "Show the health of the regions, and rebuild a lost cell.",
-        subcommands = {RegionCommand.ShowStatus.class, RegionCommand.Rebuild.class})
+        subcommands = {RegionCommand.ShowStatus.class, RegionCommand.InitCell.class, RegionCommand.Rebuild.class})
 public final class RegionCommand {
     @Command(
             name = "status",
@@ -61,6 +70,32 @@ public final class RegionCommand {
             boolean isReady =
                     health.regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY);
             return isReady ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        }
+    }
+
+    @Command(
+            name = "init-cell",
+            description = "Create the empty logs of a new cell for a region whose node directories are gone.")
+    static final class InitCell implements Callable<Integer> {
+        @Mixin
+        private DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+        @Parameters(paramLabel = "REGION")
+        private String region = "";
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterDirectory directory = dataDirectory.getClusterDirectory();
+            ClusterConfig config = directory.readConfig();
+            for (NodeConfig node : config.getSiteNodes(config.getRegion(region).name())) {
+                Path nodeDirectory = directory.getNodeDirectory(node.id());
+                Checks.checkInput(
+                        !Files.exists(nodeDirectory),
+                        nodeDirectory
+                                + " exists. If the whole cell is lost, stop its nodes and delete their directories first.");
+            }
+            ClusterInitializer.createLogs(directory, config, region);
+            return ExitStatus.SUCCESS;
         }
     }
 

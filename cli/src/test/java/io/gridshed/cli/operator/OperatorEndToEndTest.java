@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.auth.Role;
-import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
@@ -246,9 +245,10 @@ class OperatorEndToEndTest {
         long oldEpoch = cluster.runForJson("device show r1").at("/live/epoch").asLong();
         assertThat(cluster.runCli("region rebuild north --old-nodes-retired").out())
                 .contains("Only an empty cell");
+        assertThat(cluster.runCli("region init-cell north").exitStatus()).isEqualTo(2);
         cluster.stopSite("north");
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory("north-1"));
-        ClusterInitializer.createLogs(cluster.directory, cluster.config, "north");
+        assertThat(cluster.runCli("region init-cell north").exitStatus()).isZero();
         cluster.startSite("north");
 
         await().atMost(InProcessCluster.TIMEOUT)
