@@ -97,7 +97,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 scheduler.eventChanges.release();
             }
         });
-        scheduler.threads.execute(() -> repeatTask("Planning a round", scheduler::runDueRounds));
+        scheduler.threads.execute(() -> repeatTask("Scheduling rounds", scheduler::runDueRounds));
         scheduler.threads.execute(() -> repeatTask("Surveying the region", scheduler::refreshSurvey));
         return scheduler;
     }
@@ -113,19 +113,24 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         threads.close();
     }
 
-    /** Runs {@code task} until the thread is interrupted. A failure holds the assignment, and must not stop cancels. */
+    /** Runs {@code task} until the thread is interrupted. */
     private static void repeatTask(String description, Task task) {
         try {
             while (!Thread.currentThread().isInterrupted()) {
-                try {
-                    task.runOnce();
-                } catch (RuntimeException exception) {
-                    LOGGER.error("{} failed", description, exception);
-                    Thread.sleep(FAILURE_BACKOFF);
-                }
+                runTask(description, task);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A failure leaves the assignment as it is. It must stop neither other events nor the node, which serves cancels. */
+    private static void runTask(String description, Task task) throws InterruptedException {
+        try {
+            task.runOnce();
+        } catch (RuntimeException exception) {
+            LOGGER.error("{} failed", description, exception);
+            Thread.sleep(FAILURE_BACKOFF);
         }
     }
 
@@ -146,12 +151,16 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 .map(RegionEvent::getEventId)
                 .toList();
         for (String eventId : eventIds) {
-            // An earlier round of this pass may have displaced some of the event's devices.
-            RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
-            long nowMillis = control.getRegionTimeMillis();
-            if (RoundSchedule.isRoundDue(event, nowMillis, settings) && !isAwaitingReconnects(event, nowMillis)) {
-                commitRound(planningTimer.record(() -> planner.planRound(event, nowMillis, random.nextLong())));
-            }
+            runTask("Planning a round of event_id=" + eventId, () -> runRoundIfDue(eventId));
+        }
+    }
+
+    private void runRoundIfDue(String eventId) throws InterruptedException {
+        // An earlier round of this pass may have displaced some of the event's devices.
+        RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
+        long nowMillis = control.getRegionTimeMillis();
+        if (RoundSchedule.isRoundDue(event, nowMillis, settings) && !isAwaitingReconnects(event, nowMillis)) {
+            commitRound(planningTimer.record(() -> planner.planRound(event, nowMillis, random.nextLong())));
         }
     }
 

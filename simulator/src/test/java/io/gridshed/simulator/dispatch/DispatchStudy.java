@@ -131,7 +131,8 @@ final class DispatchStudy {
     private static void studyPreview(LoopFleet fleet, int deviceCount) {
         var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
         for (int day = 1; day <= 4; day++) {
-            loop.startNextDay(day);
+            // No day reuses the seed of the enrollment, so rated power is equally inexact on all of them.
+            loop.startNextDay(day + 1);
             loop.runUntil(30);
             EventSpec.Builder spec = loop.createSpec("E" + day, (day == 3 ? 80.0 : 1e5) * deviceCount, 30, 1830);
             Collection<CapacityQuote> quotes = loop.quoteCapacity(spec.build()).values();

@@ -104,7 +104,7 @@ final class LoopRegion {
         planner = new RoundPlanner(state, observations, settings);
     }
 
-    /** Skips to {@code originMillis} and gives every device a fresh appliance and no opt-out. */
+    /** Skips to {@code originMillis} and gives every device a new appliance, also in size, and no opt-out. */
     void startDay(long seed, long originMillis) {
         ApplianceModel model = fleet.createModel(seed, originMillis);
         nowMillis = originMillis;
