@@ -11,6 +11,7 @@ import io.gridshed.api.auth.Role;
 import io.gridshed.api.auth.TokenAuthority;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.config.NodePort;
+import io.gridshed.api.console.ConsoleFiles;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.node.LogKind;
@@ -27,6 +28,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -73,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /**
-     * Serves {@code routes} and those of {@link NodeRoutes} on the node's HTTPS port.
+     * Serves {@code routes}, those of {@link NodeRoutes} and the console on the node's HTTPS port.
      *
      * @param logs the node's replicated logs by name; the node is ready when they all are
      * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
@@ -87,7 +89,9 @@ public final class HttpServer implements AutoCloseable {
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
         List<Route> guardedRoutes =
                 routes.stream().map(route -> requireCaughtUp(route, logs)).toList();
-        var server = new HttpServer(context, authenticator, NodeRoutes.addTo(guardedRoutes, context, logs));
+        List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
+        allRoutes.addAll(ConsoleFiles.createRoutes());
+        var server = new HttpServer(context, authenticator, allRoutes);
         server.javalin.start();
         return server;
     }
@@ -135,7 +139,9 @@ public final class HttpServer implements AutoCloseable {
 
     private void serve(Route route, Context exchange) {
         Timer.Sample sample = Timer.start(metrics);
-        exchange.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
+        exchange.header("X-Content-Type-Options", "nosniff")
+                .header("Cache-Control", "no-store")
+                .header("Content-Security-Policy", ConsoleFiles.CONTENT_SECURITY_POLICY);
         long maxDiscardedBytes = 0;
         try {
             var request = new Request(exchange, route, authorize(route, exchange));

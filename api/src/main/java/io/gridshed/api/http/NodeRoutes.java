@@ -2,6 +2,7 @@ package io.gridshed.api.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.auth.Role;
+import io.gridshed.api.console.Session;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
@@ -25,6 +26,7 @@ public final class NodeRoutes {
                 .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
         routes.add(Route.define("GET", "/v1/node", Role.VIEWER, "Read the node's identity and the state of its logs")
                 .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
+        routes.add(Session.createRoute(context));
         routes.add(Route.define("GET", "/metrics", Role.VIEWER, "Read the node's Prometheus metrics")
                 .respondWithStream(
                         "text/plain; version=0.0.4",

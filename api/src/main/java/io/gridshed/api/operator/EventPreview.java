@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param capacityMw what the reachable regions can hold for the whole event
  * @param deviceCount the devices needed at the start
+ * @param homeCount an estimate of the homes of those devices
  * @param warnings reasons for which creating the event needs {@code confirm}
  */
 public record EventPreview(
@@ -19,6 +20,7 @@ public record EventPreview(
         double capacityMw,
         double shortfallMw,
         long deviceCount,
+        long homeCount,
         List<Region> regions,
         List<String> unreachableRegions,
         List<String> warnings) {
@@ -30,5 +32,6 @@ public record EventPreview(
             double capacityMw,
             List<Double> hourlyCapacityMw,
             long candidateCount,
-            long deviceCount) {}
+            long deviceCount,
+            long homeCount) {}
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param capacityMw the most that the region could deliver now
  * @param selectedCount devices that any round has added
  * @param assignedCount devices whose desired state is a curtailment of this event now
+ * @param assignedHomeCount the homes of the assigned devices
  * @param confirmedCount assigned devices that have confirmed that state
  * @param curtailedCount selected devices that last reported a curtailment in force
  * @param optedOutCount selected devices that have since opted out
@@ -29,6 +30,7 @@ public record RegionEventStatus(
 
         long selectedCount,
         long assignedCount,
+        long assignedHomeCount,
         long confirmedCount,
         long curtailedCount,
         long optedOutCount,

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import io.gridshed.api.region.proto.DeviceCommand;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -58,11 +59,20 @@ public final class RegionViews {
                 isLive ? toMegawatts(measurement.getCapacityWatts()) : null,
                 status.getSelectedCount(),
                 status.getAssignedCount(),
+                status.getAssignedHomeCount(),
                 status.getConfirmedCount(),
                 status.getCurtailedCount(),
                 status.getOptedOutCount(),
                 status.getUnconfirmedReleaseCount(),
                 status.getRoundsList().stream().map(RegionViews::describeRound).toList());
+    }
+
+    /** Returns the state of a cell that answers, taking it to be the registered one. */
+    public static ClusterHealth.RegionState classifyCell(RegionStatus status) {
+        if (status.getEpoch() == 0) {
+            return ClusterHealth.RegionState.STARTING;
+        }
+        return status.getIsRebuilding() ? ClusterHealth.RegionState.REBUILDING : ClusterHealth.RegionState.READY;
     }
 
     public static EventState getState(EventSpec spec, long nowMillis) {

@@ -94,7 +94,11 @@ public final class CenterRoutes {
                         CancelRequest.class,
                         (request, body) -> events.cancelAllEvents(getCaller(request), body)),
                 Route.define("GET", "/v1/events", Role.VIEWER, "List events, newest first")
-                        .respondWithPage(EventSummary.class, request -> events.listEvents(request.getPageRequest())),
+                        .addQueryParameter("unfinished_only", "If true, leave out ended and cancelled events.")
+                        .respondWithPage(
+                                EventSummary.class,
+                                request -> events.listEvents(
+                                        request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
                 Route.define(
                                 "GET",
                                 "/v1/events/{event_id}",
@@ -226,8 +230,13 @@ public final class CenterRoutes {
                                         request.getPrincipal().tokenId(),
                                         request.getPathParameter("token_id"))),
                 Route.define("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
+                        .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
-                                AuditEntry.class, request -> services.audit().listEntries(request.getPageRequest())),
+                                AuditEntry.class,
+                                request -> services.audit()
+                                        .listEntries(
+                                                request.getPageRequest(),
+                                                request.getBooleanQueryParameter("newest_first"))),
                 Route.define("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
                         .respondWithJson(
                                 ClusterHealth.class, _ -> services.regions().getHealth()),

@@ -18,13 +18,12 @@ public final class AuditService {
         new RequestRunner(replica).recordAction(principal, action, arguments);
     }
 
-    /** Lists the entries, oldest first. The cursor is the sequence of the last entry that was read. */
-    public Page<AuditEntry> listEntries(PageRequest page) {
-        long afterSequence = page.getNumericCursor(0);
-        return Page.collect(
-                replica.readCurrent(state -> state.getAuditLog().listRecords(afterSequence, page.limit() + 1)).stream(),
-                page.limit(),
-                record -> Long.toString(record.getSequence()),
-                AuditEntry::fromRecord);
+    public Page<AuditEntry> listEntries(PageRequest page, boolean isNewestFirst) {
+        return replica.readCurrent(state -> page.readLog(
+                state.getAuditLog().getLastSequence(),
+                isNewestFirst,
+                (afterSequence, maxCount) -> state.getAuditLog().listRecords(afterSequence, maxCount).stream()
+                        .map(AuditEntry::fromRecord)
+                        .toList()));
     }
 }

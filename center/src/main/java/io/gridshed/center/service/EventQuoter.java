@@ -93,7 +93,8 @@ final class EventQuoter {
                 capacities.isEmpty() ? Map.of() : RegionShares.splitTarget(draft.getTargetWatts(), capacities);
         List<EventPreview.Region> regions = new ArrayList<>();
         quotes.byRegion()
-                .forEach((region, quote) -> regions.add(describeQuote(region, quote, shares.getOrDefault(region, 0L))));
+                .forEach((region, quote) ->
+                        regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
         double initialWatts = capacities.values().stream().reduce(0.0, Double::sum);
         double sustainedWatts = computeSustainedWatts(quotes.byRegion().values(), initialWatts);
         return new EventPreview(
@@ -104,6 +105,7 @@ final class EventQuoter {
                 RegionViews.toMegawatts(sustainedWatts),
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
+                regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
                 quotes.unreachableRegions(),
                 EventGuards.findWarnings(
@@ -183,7 +185,8 @@ final class EventQuoter {
         return links.callRegions(regions, link -> link.fetchQuote(spec));
     }
 
-    private EventPreview.Region describeQuote(String region, CapacityQuote quote, long shareWatts) {
+    private EventPreview.Region describeQuote(String region, EventScope scope, CapacityQuote quote, long shareWatts) {
+        int deviceCount = SupplyCurve.countDevicesNeeded(quote, (double) shareWatts);
         return new EventPreview.Region(
                 region,
                 config.getRegion(region).timeZone(),
@@ -193,7 +196,8 @@ final class EventQuoter {
                         .map(RegionViews::toMegawatts)
                         .toList(),
                 quote.getCandidateCount(),
-                SupplyCurve.countDevicesNeeded(quote, (double) shareWatts));
+                deviceCount,
+                replica.read(CenterState::getDirectory).estimateHomeCount(region, scope, deviceCount));
     }
 
     /** Returns the lowest total over the start and the hours of the event. */

@@ -95,11 +95,14 @@ public final class EventService {
     }
 
     /** Lists the events, newest first. */
-    public Page<EventSummary> listEvents(PageRequest page) {
+    public Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         long beforeNumber = page.getNumericCursor(Long.MAX_VALUE);
         return Page.collect(
                 replica.readCurrent(state -> state.getEvents().listEvents()).reversed().stream()
-                        .filter(event -> event.getEventNumber() < beforeNumber),
+                        .filter(event -> event.getEventNumber() < beforeNumber)
+                        .filter(event -> !isUnfinishedOnly
+                                || !EventViews.getState(event, replica.getEpochMillis())
+                                        .isFinished()),
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
                 event -> EventViews.summarizeEvent(event, replica.getEpochMillis()));

@@ -77,7 +77,7 @@ final class EventViews {
         return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
     }
 
-    private static EventState getState(EventRecord event, long nowMillis) {
+    static EventState getState(EventRecord event, long nowMillis) {
         long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
         boolean isCancelled = (event.getIsCancelled() && event.getCancelMillis() < hardEndMillis)
                 || event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);

@@ -4,6 +4,7 @@ import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.ClusterHealth.RegionState;
 import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.RegionViews;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
@@ -96,10 +97,7 @@ public final class RegionService {
         if (!isFirstCell && !status.getCellId().equals(cell.getCellId())) {
             return RegionState.NEEDS_REBUILD;
         }
-        if (status.getEpoch() == 0) {
-            return RegionState.STARTING;
-        }
-        return status.getIsRebuilding() ? RegionState.REBUILDING : RegionState.READY;
+        return RegionViews.classifyCell(status);
     }
 
     private static @Nullable String explainState(RegionState state) {

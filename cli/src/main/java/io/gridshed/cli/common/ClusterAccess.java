@@ -12,6 +12,7 @@ public final class ClusterAccess {
     public static void printAccess(PrintWriter output, ClusterDirectory directory) {
         NodeConfig center =
                 directory.readConfig().getSiteNodes(ClusterConfig.CENTER).getFirst();
+        output.println("Console:        " + center.getOperatorUri() + "/  (sign in with the token in the file below)");
         output.println("Operator API:   " + center.getOperatorUri());
         output.println("CA certificate: " + directory.getSecrets().getAuthorityCertificateFile());
         output.println("Token:          " + directory.getSecrets().getAdministratorTokenFile());

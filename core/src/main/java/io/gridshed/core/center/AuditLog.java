@@ -16,6 +16,11 @@ public final class AuditLog {
 
     AuditLog() {}
 
+    /** Returns 0 if the log is empty. */
+    public long getLastSequence() {
+        return records.size();
+    }
+
     /** Returns up to {@code maxCount} records that follow {@code afterSequence}, oldest first. */
     public List<AuditRecord> listRecords(long afterSequence, int maxCount) {
         int startIndex = (int) Math.min(afterSequence, records.size());

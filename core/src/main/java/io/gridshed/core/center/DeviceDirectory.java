@@ -8,9 +8,11 @@ import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.device.HomeCounts;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Collection;
 import java.util.List;
@@ -101,6 +103,23 @@ public final class DeviceDirectory {
                         .filter(name ->
                                 !RoaringBitmap.intersects(matchedValues, table.findNameValues(field, List.of(name))))
                         .toList());
+    }
+
+    /** Returns the expected number of homes among {@code deviceCount} of the region's devices in {@code scope}. */
+    public long estimateHomeCount(String region, EventScope scope, long deviceCount) {
+        RoaringBitmap devices = findOwnedDevices(region);
+        if (scope.getSubstationsCount() > 0) {
+            devices.and(table.findDevicesByName(DeviceField.SUBSTATION, scope.getSubstationsList()));
+        }
+        if (scope.getFeedersCount() > 0) {
+            devices.and(table.findDevicesByName(DeviceField.FEEDER, scope.getFeedersList()));
+        }
+        if (scope.getDeviceTypesCount() > 0) {
+            devices = Bitmaps.filterBitmap(
+                    devices,
+                    index -> scope.getDeviceTypesList().contains(table.getValue(DeviceField.DEVICE_TYPE, index)));
+        }
+        return HomeCounts.estimateHomes(table, devices, deviceCount);
     }
 
     public String getRegion(int index) {

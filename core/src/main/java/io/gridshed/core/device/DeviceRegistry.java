@@ -2,6 +2,7 @@ package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The devices that a region owns or once owned, by {@code deviceIndex}.
@@ -35,6 +36,9 @@ public interface DeviceRegistry {
     int getRatedWatts(int deviceIndex);
 
     String getHomeId(int deviceIndex);
+
+    /** See {@link HomeCounts#countHomes}. */
+    int countHomes(RoaringBitmap devices);
 
     String getSubstation(int deviceIndex);
 

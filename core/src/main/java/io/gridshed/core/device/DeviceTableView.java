@@ -5,6 +5,7 @@ import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads whichever {@link DeviceTable} is current, so that callers may keep it across a snapshot restore. */
 public final class DeviceTableView implements DeviceRegistry {
@@ -69,6 +70,11 @@ public final class DeviceTableView implements DeviceRegistry {
     @Override
     public String getHomeId(int deviceIndex) {
         return table.get().getName(DeviceField.HOME, deviceIndex);
+    }
+
+    @Override
+    public int countHomes(RoaringBitmap devices) {
+        return HomeCounts.countHomes(table.get(), devices);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -16,6 +17,7 @@ import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
@@ -28,6 +30,7 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,12 +115,14 @@ final class LocalOperations {
     }
 
     /** The cursor counts the events that are older than the last one that was read. */
-    Page<EventSummary> listEvents(PageRequest page) {
+    Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         control.startReadBarrier().join();
         List<RegionEvent> events = state.getEvents();
         int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
         return Page.collect(
-                Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1),
+                Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1)
+                        .filter(index -> !isUnfinishedOnly
+                                || !summarizeEvent(events.get(index)).state().isFinished()),
                 page.limit(),
                 String::valueOf,
                 index -> summarizeEvent(events.get(index)));
@@ -148,13 +153,36 @@ final class LocalOperations {
                 statusReader.findDeviceStatus(deviceId).orElseThrow(() -> createNotFound("device_id", deviceId)));
     }
 
-    Page<LocalAuditEntry> listActions(PageRequest page) {
+    Page<LocalAuditEntry> listActions(PageRequest page, boolean isNewestFirst) {
         control.startReadBarrier().join();
-        return Page.collect(
-                state.getAuditRecords(page.getNumericCursor(0), page.limit() + 1).stream(),
-                page.limit(),
-                record -> Long.toString(record.getSequence()),
-                LocalAuditEntry::fromRecord);
+        return page.readLog(
+                state.getLastAuditSequence(),
+                isNewestFirst,
+                (afterSequence, maxCount) -> state.getAuditRecords(afterSequence, maxCount).stream()
+                        .map(LocalAuditEntry::fromRecord)
+                        .toList());
+    }
+
+    /** Describes this region alone. The region does not know what the center has yet to deliver. */
+    ClusterHealth getHealth(ZoneId timeZone) {
+        control.startReadBarrier().join();
+        RegionStatus status = statusReader.getRegionStatus();
+        return new ClusterHealth(
+                status.getNodeId(),
+                null,
+                List.of(new ClusterHealth.Region(
+                        region,
+                        timeZone,
+                        RegionViews.classifyCell(status),
+                        null,
+                        Instant.ofEpochMilli(status.getRegionTimeMillis()),
+                        status.getEpoch(),
+                        status.getDeviceCount(),
+                        status.getOnlineCount(),
+                        status.getExemptCount(),
+                        status.getOptedOutCount(),
+                        0,
+                        List.of())));
     }
 
     private void checkExemption(ExemptionRequest request) {

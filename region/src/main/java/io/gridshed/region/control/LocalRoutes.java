@@ -4,6 +4,7 @@ import io.gridshed.api.auth.Role;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -11,13 +12,14 @@ import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.core.region.proto.LocalAction;
+import java.time.ZoneId;
 import java.util.List;
 
 /** The routes of a region's own operator API. Paths and roles equal the center's, so the same client serves both. */
 final class LocalRoutes {
     private LocalRoutes() {}
 
-    static List<Route> createRoutes(LocalOperations operations) {
+    static List<Route> createRoutes(LocalOperations operations, ZoneId timeZone) {
         return List.of(
                 Route.define("POST", "/v1/events/{event_id}/cancel", Role.DISPATCHER, "Cancel an event in this region")
                         .acceptJson(CancelRequest.class)
@@ -48,8 +50,11 @@ final class LocalRoutes {
                         .respondWithPage(
                                 Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
                 Route.define("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
+                        .addQueryParameter("unfinished_only", "If true, leave out ended and cancelled events.")
                         .respondWithPage(
-                                EventSummary.class, request -> operations.listEvents(request.getPageRequest())),
+                                EventSummary.class,
+                                request -> operations.listEvents(
+                                        request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
                 Route.define("GET", "/v1/events/{event_id}", Role.VIEWER, "Read this region's share of an event")
                         .addQueryParameter("after_round", "Return only the rounds with a higher number.")
                         .respondWithJson(
@@ -61,8 +66,13 @@ final class LocalRoutes {
                                 DeviceDetails.class,
                                 request -> operations.getDevice(request.getPathParameter("device_id"))),
                 Route.define("GET", "/v1/local-actions", Role.VIEWER, "List the actions taken here, oldest first")
+                        .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
-                                LocalAuditEntry.class, request -> operations.listActions(request.getPageRequest())));
+                                LocalAuditEntry.class,
+                                request -> operations.listActions(
+                                        request.getPageRequest(), request.getBooleanQueryParameter("newest_first"))),
+                Route.define("GET", "/v1/regions", Role.VIEWER, "Read this region's health")
+                        .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }
 
     private static LocalAction.Builder createAction(Request request) {

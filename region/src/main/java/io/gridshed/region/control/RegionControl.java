@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ClockSynchronizer synchronizer;
     private final StatusReader statusReader;
     private final LocalOperations localOperations;
+    private final ZoneId timeZone;
     private final List<Thread> threads;
     private volatile boolean isClosed;
 
@@ -45,6 +47,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(context.node().id(), control, observations);
         localOperations = new LocalOperations(context.node().site(), control, statusReader);
+        timeZone = context.config().getRegion(context.node().site()).timeZone();
         threads = List.of(
                 createThread("control-clock", synchronizer::synchronizeClock),
                 createThread("control-maintenance", () -> {
@@ -73,7 +76,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     /** Returns the region's own operator API, which works while the center is unreachable. */
     public List<Route> createRoutes() {
-        return LocalRoutes.createRoutes(localOperations);
+        return LocalRoutes.createRoutes(localOperations, timeZone);
     }
 
     /** Returns the log, for its status and membership. */

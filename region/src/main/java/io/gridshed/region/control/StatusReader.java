@@ -78,6 +78,7 @@ final class StatusReader {
                 .setCancelMillis(event.getCancelMillis())
                 .setSelectedCount(event.selectedDevices().getCardinality())
                 .setAssignedCount(assigned.getCardinality())
+                .setAssignedHomeCount(state.getRegistry().countHomes(assigned))
                 .setConfirmedCount(countDevices(assigned, this::isConfirmed))
                 .setCurtailedCount(countDevices(RoaringBitmap.or(assigned, unconfirmedReleases), this::isCurtailed))
                 .setOptedOutCount(RoaringBitmap.andCardinality(

@@ -1,0 +1,46 @@
+package io.gridshed.api.console;
+
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+
+/**
+ * The caller, the node that answered, and where the other sites are.
+ *
+ * @param time the node's clock, from which a client computes ages
+ * @param centerUrls the addresses of the center's nodes
+ */
+public record Session(
+        Principal principal, String nodeId, String site, Instant time, List<String> centerUrls, List<Region> regions) {
+    /** One region of the configuration, with the addresses of its nodes. */
+    public record Region(String region, ZoneId timeZone, List<String> urls) {}
+
+    public static Route createRoute(NodeContext context) {
+        return Route.define("GET", "/v1/session", Role.VIEWER, "Read the caller's identity and the sites' addresses")
+                .respondWithJson(Session.class, request -> describeSession(context, request.getPrincipal()));
+    }
+
+    private static Session describeSession(NodeContext context, Principal principal) {
+        ClusterConfig config = context.config();
+        return new Session(
+                principal,
+                context.node().id(),
+                context.node().site(),
+                Instant.ofEpochMilli(context.timeSource().getEpochMillis()),
+                listUrls(config, ClusterConfig.CENTER),
+                config.regions().stream()
+                        .map(region -> new Region(region.name(), region.timeZone(), listUrls(config, region.name())))
+                        .toList());
+    }
+
+    private static List<String> listUrls(ClusterConfig config, String site) {
+        return config.getSiteNodes(site).stream()
+                .map(node -> node.getOperatorUri().toString())
+                .toList();
+    }
+}
