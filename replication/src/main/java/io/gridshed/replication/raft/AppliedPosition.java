@@ -18,7 +18,7 @@ final class AppliedPosition {
 
     /**
      * Returns a future of the applied index, which completes at an entry whose (term, index) is at least {@code target}.
-     * If the target was never committed, the first entry of the next term qualifies. The caller sets a timeout.
+     * If the target was never committed, the first entry of the next term qualifies. The caller cancels it on a timeout.
      */
     synchronized CompletableFuture<Long> await(TermIndex target) {
         if (position.compareTo(target) >= 0) {

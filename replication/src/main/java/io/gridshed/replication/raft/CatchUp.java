@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +75,8 @@ final class CatchUp {
         replies.put(options.nodeId(), replica.getStatus());
         CompletableFuture.allOf(knownPeers.stream()
                         .filter(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId()))
-                        .map(peer -> peers.getStatus(peer, STATUS_TIMEOUT)
+                        .map(peer -> peers.getStatus(peer)
+                                .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                                 .thenAccept(status -> replies.put(status.getNodeId(), status))
                                 .exceptionally(_ -> null))
                         .toArray(CompletableFuture<?>[]::new))

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** A leader's sender to one follower, which also announces commits at once and notices a follower's lost entries. */
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
-    private static final long ACTIVE_PERIOD_MILLIS = 20;
-    private static final long ACTIVE_POLL_MILLIS = 2;
-    private static final long IDLE_POLL_MILLIS = 50;
+    private static final long ACTIVE_PERIOD_MILLIS = 10;
+    private static final long ACTIVE_POLL_MILLIS = 5;
+    private static final long IDLE_POLL_MILLIS = 100;
 
     private final Runnable snapshotProgressListener;
     private volatile long announcedCommitIndex = NO_INDEX;

@@ -117,10 +117,26 @@ final class GuardedTransport implements ServerFactory {
     private CompletableFuture<AppendEntriesReplyProto> receiveEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
         voteFilter.checkLeaderTerm(request.getLeaderTerm());
-        AppendEntriesRequestProto corrected = clearStaleInitializingFlag(server, request);
+        AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
                 : serializer.submit(() -> server.appendEntriesAsync(corrected));
+    }
+
+    /**
+     * A request without a previous entry verifies only the entries that it carries. Ratis counts one more, so a mere
+     * heartbeat commits a follower's entry 0 even if the leader has another, and the follower then refuses every append.
+     */
+    private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+        if (request.hasPreviousLog()) {
+            return request;
+        }
+        long verifiedIndex = request.getEntriesCount() == 0
+                ? -1
+                : request.getEntriesList().getLast().getIndex();
+        return request.toBuilder()
+                .setLeaderCommit(Math.min(request.getLeaderCommit(), verifiedIndex))
+                .build();
     }
 
     /**

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ClientCall;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -23,11 +24,15 @@ import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
 import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
 
 /** Calls {@link PeerProtocol} on other replicas. Thread-safe. Futures complete on its event loop. */
 final class PeerClient implements AutoCloseable {
     private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Long enough for a TLS handshake in a new JVM on an overloaded machine, which would otherwise start over. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofMinutes(30);
 
     private final PeerProtocol protocol;
@@ -38,8 +43,10 @@ final class PeerClient implements AutoCloseable {
 
     private static final class Connection {
         final ManagedChannel channel;
-        volatile Timestamp lastReplyTime = Timestamp.currentTime();
-        volatile boolean hasTimedOut;
+
+        @Nullable
+        StatusStream statusStream;
+
         Timestamp lastReconnectTime = Timestamp.currentTime();
 
         Connection(ManagedChannel channel) {
@@ -53,9 +60,34 @@ final class PeerClient implements AutoCloseable {
         eventLoops = NettyUtils.newEventLoopGroup(options.groupName() + "-peer-client", 1, /* useEpoll= */ true);
     }
 
-    CompletableFuture<ReplicaStatus> getStatus(LogPeer peer, Duration timeout) {
-        return call(peer, protocol.getStatusMethod(), PeerProtocol.EMPTY, createOptions(timeout))
-                .thenApply(reply -> PeerProtocol.parse(ReplicaStatus.parser(), reply));
+    /** The future fails if the peer is unreachable, or when {@link #closeSilentConnections} gives up on it. */
+    CompletableFuture<ReplicaStatus> getStatus(LogPeer peer) {
+        StatusStream stream;
+        synchronized (this) {
+            if (isClosed) {
+                return failAsClosed();
+            }
+            Connection connection = getConnection(peer);
+            stream = connection.statusStream;
+            if (stream == null || stream.isClosed()) {
+                stream = StatusStream.start(createCall(connection, protocol.getStatusMethod(), CallOptions.DEFAULT));
+                connection.statusStream = stream;
+            }
+        }
+        return stream.requestStatus();
+    }
+
+    /** Drops connections that a partition has stalled, so that the next call connects anew. Call this regularly. */
+    void closeSilentConnections() {
+        List<Connection> silent;
+        synchronized (this) {
+            silent = connections.values().stream()
+                    .filter(connection -> connection.statusStream != null
+                            && connection.statusStream.getLongestWaitMillis() > SILENCE_TIMEOUT.toMillis())
+                    .toList();
+            connections.values().removeAll(silent);
+        }
+        silent.forEach(connection -> connection.channel.shutdownNow());
     }
 
     /** Returns a future of true if {@code leader} certainly did not append {@code entry}. */
@@ -94,22 +126,21 @@ final class PeerClient implements AutoCloseable {
         Connection connection;
         synchronized (this) {
             if (isClosed) {
-                return CompletableFuture.failedFuture(new IllegalStateException("The peer client is closed"));
+                return failAsClosed();
             }
             connection = getConnection(peer);
         }
         var observer = new StreamObserver<byte[]>() {
             @Override
             public void onNext(byte[] reply) {
-                connection.lastReplyTime = Timestamp.currentTime();
-                connection.hasTimedOut = false;
                 result.complete(reply);
             }
 
             @Override
             public void onError(Throwable error) {
                 if (Status.fromThrowable(error).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-                    connection.hasTimedOut = true;
+                    // A status request shows whether the connection itself has stalled.
+                    var _ = getStatus(peer);
                 }
                 result.completeExceptionally(error);
             }
@@ -117,21 +148,28 @@ final class PeerClient implements AutoCloseable {
             @Override
             public void onCompleted() {}
         };
-        // The root context keeps the cancellation of an inbound call on this thread from cancelling this one.
-        Context.ROOT.run(
-                () -> ClientCalls.asyncUnaryCall(connection.channel.newCall(method, options), request, observer));
+        ClientCalls.asyncUnaryCall(createCall(connection, method, options), request, observer);
         return result;
     }
 
-    /** Returns a connection that is neither in a long reconnect backoff nor stalled by a past partition. */
+    /** The root context keeps the end of an inbound call on this thread from cancelling the new call. */
+    private static ClientCall<byte[], byte[]> createCall(
+            Connection connection, MethodDescriptor<byte[], byte[]> method, CallOptions options) {
+        Context previous = Context.ROOT.attach();
+        try {
+            return connection.channel.newCall(method, options);
+        } finally {
+            Context.ROOT.detach(previous);
+        }
+    }
+
+    private static <T> CompletableFuture<T> failAsClosed() {
+        return CompletableFuture.failedFuture(new IllegalStateException("The peer client is closed"));
+    }
+
+    /** Returns a connection that is not in a long reconnect backoff. */
     private Connection getConnection(LogPeer peer) {
         Connection connection = connections.get(peer);
-        if (connection != null
-                && connection.hasTimedOut
-                && connection.lastReplyTime.elapsedTimeMs() > SILENCE_TIMEOUT.toMillis()) {
-            connection.channel.shutdown();
-            connection = null;
-        }
         if (connection == null) {
             connection = new Connection(createChannel(peer));
             connections.put(peer, connection);

@@ -15,6 +15,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.util.JavaUtils;
 
 /**
@@ -34,12 +35,12 @@ final class PeerProtocol {
     /** The service name includes {@code groupName}, so that a misconfigured peer of another group cannot answer. */
     PeerProtocol(String groupName) {
         serviceName = SERVICE_NAME + "." + groupName;
-        getStatusMethod = createMethod("GetStatus");
-        proposeMethod = createMethod("Propose");
-        changeMembersMethod = createMethod("ChangeMembers");
+        getStatusMethod = createMethod("GetStatus", MethodDescriptor.MethodType.BIDI_STREAMING);
+        proposeMethod = createMethod("Propose", MethodDescriptor.MethodType.UNARY);
+        changeMembersMethod = createMethod("ChangeMembers", MethodDescriptor.MethodType.UNARY);
     }
 
-    /** Takes no bytes and returns a {@code ReplicaStatus}. */
+    /** A stream that answers each empty message, in order, with a fresh {@code ReplicaStatus}. */
     MethodDescriptor<byte[], byte[]> getStatusMethod() {
         return getStatusMethod;
     }
@@ -58,8 +59,7 @@ final class PeerProtocol {
         return ServerServiceDefinition.builder(serviceName)
                 .addMethod(
                         getStatusMethod,
-                        createHandler(_ -> CompletableFuture.completedFuture(
-                                replica.get().getStatus().toByteArray())))
+                        ServerCalls.asyncBidiStreamingCall(replies -> new StatusResponder(replica, replies)))
                 .addMethod(
                         proposeMethod,
                         createHandler(entry ->
@@ -97,12 +97,44 @@ final class PeerProtocol {
                 }));
     }
 
-    private MethodDescriptor<byte[], byte[]> createMethod(String name) {
+    private MethodDescriptor<byte[], byte[]> createMethod(String name, MethodDescriptor.MethodType type) {
         var marshaller = new ByteArrayMarshaller();
         return MethodDescriptor.newBuilder(marshaller, marshaller)
-                .setType(MethodDescriptor.MethodType.UNARY)
+                .setType(type)
                 .setFullMethodName(MethodDescriptor.generateFullMethodName(serviceName, name))
                 .build();
+    }
+
+    private static final class StatusResponder implements StreamObserver<byte[]> {
+        private final Supplier<LocalReplica> replica;
+        private final StreamObserver<byte[]> replies;
+        private boolean hasFailed;
+
+        StatusResponder(Supplier<LocalReplica> replica, StreamObserver<byte[]> replies) {
+            this.replica = replica;
+            this.replies = replies;
+        }
+
+        @Override
+        public void onNext(byte[] request) {
+            if (hasFailed) {
+                return;
+            }
+            try {
+                replies.onNext(replica.get().getStatus().toByteArray());
+            } catch (RuntimeException e) {
+                hasFailed = true;
+                replies.onError(Status.ABORTED.withDescription(e.getMessage()).asException());
+            }
+        }
+
+        @Override
+        public void onError(Throwable error) {}
+
+        @Override
+        public void onCompleted() {
+            replies.onCompleted();
+        }
     }
 
     private static final class ByteArrayMarshaller implements MethodDescriptor.Marshaller<byte[]> {

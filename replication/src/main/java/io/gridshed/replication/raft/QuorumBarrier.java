@@ -9,8 +9,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.Timestamp;
@@ -34,16 +35,17 @@ final class QuorumBarrier {
     private final LocalReplica replica;
     private final PeerClient peers;
     private final AppliedPosition appliedPosition;
-    private final Executor executor;
+    private final ScheduledExecutorService executor;
     private @Nullable CompletableFuture<Long> nextRound;
     private boolean isRoundRunning;
+    private volatile Timestamp roundStartTime = Timestamp.currentTime();
 
     QuorumBarrier(
             LogOptions options,
             LocalReplica replica,
             PeerClient peers,
             AppliedPosition appliedPosition,
-            Executor executor) {
+            ScheduledExecutorService executor) {
         this.options = options;
         this.replica = replica;
         this.peers = peers;
@@ -59,7 +61,7 @@ final class QuorumBarrier {
         }
         if (!isRoundRunning) {
             isRoundRunning = true;
-            executor.execute(this::startNextRound);
+            scheduleNextRound();
         }
         return round.exceptionally(_ -> {
             throw new LogUnavailableException("Node " + options.nodeId() + " could not confirm with a majority of log "
@@ -67,41 +69,53 @@ final class QuorumBarrier {
         });
     }
 
+    private void scheduleNextRound() {
+        long elapsedNanos = roundStartTime.elapsedTime().toLong(TimeUnit.NANOSECONDS);
+        schedule(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
+    }
+
     private void startNextRound() {
         CompletableFuture<Long> round;
         synchronized (this) {
-            round = nextRound;
+            round = Objects.requireNonNull(nextRound);
             nextRound = null;
-            isRoundRunning = round != null;
         }
-        if (round != null) {
-            Timestamp startTime = Timestamp.currentTime();
-            attempt(round).whenComplete((_, _) -> {
-                long elapsedNanos = startTime.elapsedTime().toLong(TimeUnit.NANOSECONDS);
-                schedule(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
-            });
+        roundStartTime = Timestamp.currentTime();
+        var hasMajority = new CompletableFuture<Boolean>();
+        CompletableFuture.anyOf(round, hasMajority).whenComplete((_, _) -> releaseNextRound());
+        attempt(round, hasMajority);
+    }
+
+    /** The next round need not wait until this one's entry is applied. */
+    private synchronized void releaseNextRound() {
+        isRoundRunning = nextRound != null;
+        if (isRoundRunning) {
+            scheduleNextRound();
         }
     }
 
-    /** Tries to complete {@code round}. The next round may start once a majority has answered or this one ends. */
-    private CompletableFuture<?> attempt(CompletableFuture<Long> round) {
+    /** Tries to complete {@code round}, and repeats until the round's timeout. */
+    private void attempt(CompletableFuture<Long> round, CompletableFuture<Boolean> hasMajority) {
         if (round.isDone()) {
-            return round;
+            return;
         }
         List<List<LogPeer>> voterSets = replica.getVoterSets();
-        CompletableFuture<TermIndex> target =
-                CompletableFuture.completedFuture(voterSets).thenCompose(this::readQuorum);
-        target.thenCompose(entry ->
-                        appliedPosition.await(entry).orTimeout(getTimeout().toMillis(), TimeUnit.MILLISECONDS))
+        CompletableFuture.completedFuture(voterSets)
+                .thenCompose(this::readQuorum)
+                .thenCompose(entry -> {
+                    hasMajority.complete(true);
+                    CompletableFuture<Long> applied = appliedPosition.await(entry);
+                    round.whenComplete((_, _) -> applied.cancel(false));
+                    return applied;
+                })
                 .whenComplete((appliedIndex, error) -> {
                     // If the wait revealed a membership change, the old voters' replies prove nothing.
                     if (error == null && voterSets.equals(replica.getVoterSets())) {
                         round.complete(appliedIndex);
                     } else {
-                        schedule(() -> attempt(round), RETRY_INTERVAL);
+                        schedule(() -> attempt(round, hasMajority), RETRY_INTERVAL);
                     }
                 });
-        return target.exceptionallyCompose(_ -> round.thenApply(_ -> TermIndex.INITIAL_VALUE));
     }
 
     private CompletableFuture<TermIndex> readQuorum(List<List<LogPeer>> voterSets) {
@@ -117,7 +131,7 @@ final class QuorumBarrier {
         var tally = new Tally(voterSets, others.size() + 1);
         tally.add(localStatus);
         for (LogPeer peer : others) {
-            peers.getStatus(peer, getTimeout().dividedBy(2)).whenComplete((status, _) -> tally.add(status));
+            peers.getStatus(peer).whenComplete((status, _) -> tally.add(status));
         }
         return tally.highestEntry;
     }
@@ -127,8 +141,7 @@ final class QuorumBarrier {
     }
 
     private void schedule(Runnable task, Duration delay) {
-        CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, executor)
-                .execute(task);
+        executor.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** Collects one round's replies. A replica that has not caught up since its start does not count. */

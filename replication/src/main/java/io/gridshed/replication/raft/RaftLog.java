@@ -318,6 +318,7 @@ public final class RaftLog implements ReplicatedLog {
         }
         updateLeadership();
         proposals.failExpired();
+        peers.closeSilentConnections();
         if (proposals.hasQueued()) {
             scheduleSend();
         }

@@ -88,8 +88,11 @@ class RaftLogTest {
             List<ReplicatedLog> followers = List.of(group.getLog((leader + 1) % 3), group.getLog((leader + 2) % 3));
 
             // The barrier starts as soon as the followers stop answering, while the leader still believes in itself.
-            var stopped = CompletableFuture.runAsync(() -> group.stop((leader + 1) % 3, (leader + 2) % 3), Thread.ofPlatform()::start);
-            awaitCondition().until(() -> followers.stream().noneMatch(log -> log.getStatus().isReady()));
+            var stopped = CompletableFuture.runAsync(
+                    () -> group.stop((leader + 1) % 3, (leader + 2) % 3), Thread.ofPlatform()::start);
+            awaitCondition()
+                    .until(() ->
+                            followers.stream().noneMatch(log -> log.getStatus().isReady()));
             CompletableFuture<Long> barrier = group.getLog(leader).readBarrier();
             getResult(stopped);
 
@@ -166,10 +169,9 @@ class RaftLogTest {
 
             try (var memberClient = new PeerClient(member);
                     var strangerClient = new PeerClient(stranger)) {
-                assertThat(getResult(memberClient.getStatus(group.getPeer(0), TestGroup.TIMEOUT))
-                                .getIsReady())
+                assertThat(getResult(memberClient.getStatus(group.getPeer(0))).getIsReady())
                         .isTrue();
-                assertThatThrownBy(() -> getResult(strangerClient.getStatus(group.getPeer(0), TestGroup.TIMEOUT)))
+                assertThatThrownBy(() -> getResult(strangerClient.getStatus(group.getPeer(0))))
                         .hasMessageContaining("UNAVAILABLE");
             }
         }

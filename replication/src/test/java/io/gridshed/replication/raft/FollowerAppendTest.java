@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -27,9 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** The test acts as a leader that retransmits an entry whose first transmission is still waiting for the disk. */
+/** The test acts as the leader of a real follower. */
 @Isolated("The hook stalls every log that starts in this process")
-class OverlappingAppendTest {
+class FollowerAppendTest {
     private static final long TERM = 100;
 
     @TempDir
@@ -50,13 +51,12 @@ class OverlappingAppendTest {
             group.start(0);
             ManagedChannel channel = connect(group.getOptions(0));
             try (var peers = new PeerClient(group.getOptions(0))) {
-                CompletableFuture<AppendEntriesReplyProto> original = sendEntries(channel, 2);
+                CompletableFuture<AppendEntriesReplyProto> original = sendEntries(channel, TERM, 2, -1);
                 awaitCondition()
-                        .until(() -> getResult(peers.getStatus(group.getPeer(0), TestGroup.TIMEOUT))
-                                        .getLastEntryIndex()
-                                == 1);
+                        .until(() ->
+                                getResult(peers.getStatus(group.getPeer(0))).getLastEntryIndex() == 1);
 
-                CompletableFuture<AppendEntriesReplyProto> retransmission = sendEntries(channel, 1);
+                CompletableFuture<AppendEntriesReplyProto> retransmission = sendEntries(channel, TERM, 1, -1);
 
                 assertThat(retransmission)
                         .failsWithin(Duration.ofSeconds(1))
@@ -73,6 +73,29 @@ class OverlappingAppendTest {
         }
     }
 
+    /** The first leader of a group can lose its term before its entry 0 reaches anybody else. */
+    @Test
+    void replacesConflictingFirstEntryAfterHeartbeat() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            RaftLog.createGroup(group.getOptions(0));
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            group.start(0);
+            ManagedChannel channel = connect(group.getOptions(0));
+            try {
+                getResult(sendEntries(channel, TERM, 1, -1));
+                assertThat(getResult(sendEntries(channel, TERM + 1, 0, 0)).getFollowerCommit())
+                        .isEqualTo(-1);
+
+                AppendEntriesReplyProto reply = getResult(sendEntries(channel, TERM + 1, 2, 1));
+
+                assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+                awaitCondition().until(() -> group.getLog(0).getStatus().appliedIndex() == 1);
+            } finally {
+                channel.shutdownNow();
+            }
+        }
+    }
+
     private static ManagedChannel connect(LogOptions options) {
         return NettyChannelBuilder.forAddress(
                         TestGroup.HOST, options.getLocalPeer().port())
@@ -82,21 +105,23 @@ class OverlappingAppendTest {
     }
 
     /** Sends the first {@code entryCount} entries of the log on a new stream, as node 1. */
-    private static CompletableFuture<AppendEntriesReplyProto> sendEntries(ManagedChannel channel, int entryCount) {
+    private static CompletableFuture<AppendEntriesReplyProto> sendEntries(
+            ManagedChannel channel, long term, int entryCount, long commitIndex) {
         var request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(ByteString.copyFromUtf8("n1"))
                         .setReplyId(ByteString.copyFromUtf8("n0"))
                         .setRaftGroupId(
                                 ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME))))
-                .setLeaderTerm(TERM)
-                .setLeaderCommit(-1);
+                .setLeaderTerm(term)
+                .setLeaderCommit(commitIndex);
         for (int index = 0; index < entryCount; index++) {
             request.addEntries(LogEntryProto.newBuilder()
-                    .setTerm(TERM)
+                    .setTerm(term)
                     .setIndex(index)
                     .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                            .setLogData(ByteString.copyFrom(Envelope.encode(0, index, TERM, null)))));
+                            .setClientId(ClientId.randomId().toByteString())
+                            .setLogData(ByteString.copyFrom(Envelope.encode(0, index, term, null)))));
         }
         var reply = new CompletableFuture<AppendEntriesReplyProto>();
         RaftServerProtocolServiceGrpc.newStub(channel)
