@@ -44,6 +44,12 @@ final class LogReadingSink implements ReadingSink {
         metrics.gauge("gridshed.readings.drain.bytes.per.second", backlogQueue, UploadQueue::getDrainBytesPerSecond);
     }
 
+    /** Must be called every {@link UploadQueue#COMMIT_INTERVAL}. */
+    void startCommitInterval() {
+        currentQueue.startCommitInterval();
+        backlogQueue.startCommitInterval();
+    }
+
     @Override
     public boolean canStore(ReadingChunk chunk) {
         boolean isStorable = validator

@@ -30,7 +30,7 @@ public final class RegionReadings implements AutoCloseable {
     private final ReadingValidator validator;
     private final LogReadingSink sink;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("readings-retention").daemon().factory());
+            Thread.ofPlatform().name("readings-timer").daemon().factory());
 
     private RegionReadings(NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins)
             throws IOException {
@@ -66,6 +66,11 @@ public final class RegionReadings implements AutoCloseable {
             var readings = new RegionReadings(context, control, results, pins);
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
+            var _ = readings.timer.scheduleWithFixedDelay(
+                    readings.sink::startCommitInterval,
+                    0,
+                    UploadQueue.COMMIT_INTERVAL.toMillis(),
+                    TimeUnit.MILLISECONDS);
             return readings;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

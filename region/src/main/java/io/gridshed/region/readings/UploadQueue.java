@@ -7,6 +7,7 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit for one priority. A few entries may be in flight; batches that arrive meanwhile wait and then share an
- * entry, so entries grow with the load. Thread-safe.
+ * Group commit for one priority. An entry costs every replica several messages and an fsync, whatever its size, so
+ * small batches wait for up to {@link #COMMIT_INTERVAL} and share one. Large ones go at once. Thread-safe.
  */
 final class UploadQueue {
+    static final Duration COMMIT_INTERVAL = Duration.ofMillis(200);
+
+    private static final int IMMEDIATE_COMMIT_BYTES = 256 << 10;
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
     private static final int MAX_BYTES_PER_LIMIT = 14;
 
@@ -30,6 +34,8 @@ final class UploadQueue {
     private final Queue<Upload> waiting = new ArrayDeque<>();
     private final DrainRateEstimator drainRate = new DrainRateEstimator();
     private long pendingBytes;
+    private long waitingBytes;
+    private boolean isCommitDue = true;
     private int inFlightCount;
 
     private record Upload(ReadingBatch batch, Map<Integer, Integer> limitWattHours, CompletableFuture<Void> commit) {
@@ -54,10 +60,19 @@ final class UploadQueue {
                         new LogUnavailableException("The upload queue is full: pendingBytes=" + pendingBytes));
             }
             pendingBytes += upload.getSizeBytes();
+            waitingBytes += upload.getSizeBytes();
             waiting.add(upload);
         }
         appendNextEntry();
         return upload.commit();
+    }
+
+    /** Lets the waiting batches, or else the next one, go however small they are. Call this once per interval. */
+    void startCommitInterval() {
+        synchronized (this) {
+            isCommitDue = true;
+        }
+        appendNextEntry();
     }
 
     /** Returns the bytes that wait or are in flight. */
@@ -91,7 +106,9 @@ final class UploadQueue {
     }
 
     private synchronized List<Upload> takeUploads() {
-        if (inFlightCount == maxInFlightCount || waiting.isEmpty()) {
+        if (inFlightCount == maxInFlightCount
+                || waiting.isEmpty()
+                || (!isCommitDue && waitingBytes < IMMEDIATE_COMMIT_BYTES)) {
             return List.of();
         }
         List<Upload> uploads = new ArrayList<>();
@@ -100,6 +117,8 @@ final class UploadQueue {
             uploads.add(waiting.remove());
             sizeBytes += uploads.getLast().getSizeBytes();
         } while (!waiting.isEmpty() && sizeBytes + waiting.element().getSizeBytes() <= TARGET_ENTRY_BYTES);
+        waitingBytes -= sizeBytes;
+        isCommitDue = false;
         inFlightCount++;
         drainRate.recordStart(timeSource.getMonotonicNanos());
         return uploads;

@@ -53,15 +53,16 @@ class BackpressureTest {
                 .mapToObj(_ -> sink.submit(SMALL_BATCH, Priority.CURRENT))
                 .toList();
         assertThat(commits).noneMatch(CompletableFuture::isDone);
+        assertThat(appends).hasSize(1);
 
-        commitOldest();
         appends.remove().completeExceptionally(new OutcomeUnknownException("timeout"));
 
-        assertThat(commits.get(0)).isCompleted();
-        assertThat(commits.get(1)).isCompletedExceptionally();
-        assertThat(commits.subList(2, 10)).noneMatch(CompletableFuture::isDone);
+        assertThat(commits.getFirst()).isCompletedExceptionally();
+        assertThat(appends).isEmpty();
+        sink.startCommitInterval();
+        assertThat(commits.subList(1, 10)).noneMatch(CompletableFuture::isDone);
         commitOldest();
-        assertThat(commits.subList(2, 10))
+        assertThat(commits.subList(1, 10))
                 .allSatisfy(commit -> assertThat(commit).isCompleted());
         assertThat(appends).isEmpty();
     }

@@ -34,6 +34,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -54,26 +57,26 @@ final class ReadingsBenchmark {
     private final ClusterDirectory directory;
     private final ClusterConfig config;
     private final int stormDeviceCount;
-    private final List<Replica> replicas = new ArrayList<>();
+    private final List<Replica> replicas = new CopyOnWriteArrayList<>();
 
     private record Replica(
-            NodeConfig node, SegmentStore store, ReadingsStateMachine source, ReplicatedLog log, ReadingSink sink) {
+            NodeConfig node, SegmentStore store, ReadingsStateMachine source, ReplicatedLog log, LogReadingSink sink) {
         void close() {
             log.close();
             store.close();
         }
     }
 
-    private ReadingsBenchmark(Path root, int stormDeviceCount) throws IOException {
+    private ReadingsBenchmark(Path configFile, int stormDeviceCount) throws IOException {
         this.stormDeviceCount = stormDeviceCount;
-        directory = new ClusterDirectory(root);
+        directory = new ClusterDirectory(configFile);
         config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 3, 0, 300).createConfigOnFreePorts();
         ClusterInitializer.initializeCluster(directory, config);
     }
 
     public static void main(String[] arguments) throws IOException {
         Path root = Files.createTempDirectory("readings-benchmark");
-        var benchmark = new ReadingsBenchmark(root.resolve("cluster"), Integer.parseInt(arguments[0]));
+        var benchmark = new ReadingsBenchmark(root.resolve("cluster.yaml"), Integer.parseInt(arguments[0]));
         try {
             benchmark.run();
         } finally {
@@ -87,6 +90,13 @@ final class ReadingsBenchmark {
             replicas.add(startReplica(node));
         }
         replicas.forEach(replica -> replica.log().awaitReady().join());
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().factory())
+                .scheduleWithFixedDelay(
+                        () -> replicas.forEach(replica -> replica.sink().startCommitInterval()),
+                        0,
+                        UploadQueue.COMMIT_INTERVAL.toMillis(),
+                        TimeUnit.MILLISECONDS);
         int regionDeviceCount = 2 * stormDeviceCount;
         measure("Storm", () -> upload(0, stormDeviceCount, STORM_INTERVAL_COUNT));
         measure(

@@ -177,6 +177,7 @@ class ReadingsLogTest {
     }
 
     private long upload(int device, ReadingChunk chunk) {
+        sink.startCommitInterval();
         sink.submit(createBatch(device, chunk), Priority.CURRENT).join();
         return log.readBarrier().join();
     }
