@@ -41,8 +41,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the commands against a center and a region of one node each. Each test has its own device. */
 class ReadingsCommandTest {
     private static final String HEADER = "device_id,interval_start,interval_seconds,energy_wh\n";
+
+    @SuppressWarnings("TimeInStaticInitializer") // The region checks readings against its real clock.
     private static final Instant START =
             Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofDays(1));
+
     private static final Closer CLOSER = Closer.create();
 
     @TempDir
@@ -78,7 +81,7 @@ class ReadingsCommandTest {
 
         String devices =
                 "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\n";
-        Run enrollment = await().atMost(Duration.ofSeconds(120))
+        Run enrollment = await().atMost(Duration.ofMinutes(2))
                 .until(() -> sendFile(devices, "device", "import"), run -> run.exitStatus() != ExitStatus.PENDING);
         assertThat(enrollment.exitStatus()).as(enrollment.output()).isZero();
     }
