@@ -27,3 +27,9 @@ that can lag. A checker that is too strict raises false alarms under load, and o
 
 Each checker has tests with a violating history, which must trip that checker and no other, and with the nearest legal one.
 These are written histories. Injecting the bugs into running servers is still open.
+
+## First real histories
+
+`split-leadership.yaml` with 10,000 devices gave every check at least one case, and no violation. `cancel-race.yaml` with 20,000
+gave no violation either, with the machine's load above 100 in both runs. A history of 1,000,000 devices took 13.5 s and 56
+CPU-seconds with `-Xmx600m`, in one run. No history of 5,000,000 has been checked yet.
