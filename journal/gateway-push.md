@@ -10,7 +10,7 @@ two exchanges.
 
 The production gateway core and agent on the simulated clock and network of `SimulatedCell` (gateway tests): 3 nodes,
 10,000 devices, 5% loss and 2% duplication each way, one-way delay with a median of 40 ms and a p99 of 400 ms drawn per
-datagram, 10 ms barriers, one seed. Processing takes no time there, so these are network floors. Time runs from the
+datagram, 10 ms barriers, digests every 25 ms (now 100 ms), one seed. Processing takes no time there, so these are network floors. Time runs from the
 commit until a node has the confirmation, in steps of 10 ms. In the second group, one node stops at the commit.
 
 | Mode | p95, ms | p99, ms | Pushes per command | Node down: p95, ms | p99, ms |

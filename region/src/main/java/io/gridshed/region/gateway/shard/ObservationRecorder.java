@@ -10,8 +10,8 @@ import io.gridshed.region.gateway.digest.Digests;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
 final class ObservationRecorder {
-    /** A standby must learn of a confirmation well within its delay. */
-    private static final int URGENT_INTERVAL_MILLIS = 25;
+    /** A standby must learn of a confirmation well within its delay, but each digest costs an RPC per peer. */
+    private static final int URGENT_INTERVAL_MILLIS = 100;
 
     private static final int IDLE_INTERVAL_MILLIS = 1000;
 
