@@ -29,7 +29,7 @@ import java.util.function.Function;
  * when that one is unavailable, and also sent there when no answer comes within the hedge delay. Requests must
  * therefore be idempotent.
  */
-public final class SiteClient {
+public final class SiteClient implements SiteCaller {
     private static final Executor EXECUTOR =
             task -> Thread.ofVirtual().name("site-call").start(task);
     private static final Set<Status.Code> RETRYABLE_CODES =
@@ -46,6 +46,7 @@ public final class SiteClient {
     }
 
     /** Runs {@link #call} on a virtual thread. */
+    @Override
     public <R> CompletableFuture<R> callAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         return CompletableFuture.supplyAsync(() -> call(timeout, hedgeDelay, request), EXECUTOR);
     }

@@ -55,6 +55,10 @@ public final class CenterReplica {
         return log.getStatus();
     }
 
+    public TimedWaiter getWaiter() {
+        return stateMachine.getWaiter();
+    }
+
     public long getEpochMillis() {
         return timeSource.getEpochMillis();
     }

@@ -28,10 +28,16 @@ public final class CenterStateMachine implements StateMachine {
     private final CenterExtension extension;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
+    private final TimedWaiter waiter;
     private CenterState state;
 
     public CenterStateMachine(CenterExtension extension) {
+        this(extension, TimedWaiter.SYSTEM);
+    }
+
+    public CenterStateMachine(CenterExtension extension, TimedWaiter waiter) {
         this.extension = extension;
+        this.waiter = waiter;
         state = new CenterState(extension);
     }
 
@@ -98,12 +104,16 @@ public final class CenterStateMachine implements StateMachine {
                 if (remainingNanos <= 0) {
                     return false;
                 }
-                remainingNanos = changed.awaitNanos(remainingNanos);
+                remainingNanos = waiter.awaitSignal(lock, changed, remainingNanos);
             }
             return true;
         } finally {
             lock.unlock();
         }
+    }
+
+    TimedWaiter getWaiter() {
+        return waiter;
     }
 
     void signalChange() {

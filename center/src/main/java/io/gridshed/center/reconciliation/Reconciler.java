@@ -2,6 +2,7 @@ package io.gridshed.center.reconciliation;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.TimedWaiter;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.grpc.Status;
@@ -24,10 +25,14 @@ public final class Reconciler implements AutoCloseable {
             Thread.ofVirtual().name("reconciler-", 0).factory());
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-    private Reconciler() {}
+    private final TimedWaiter waiter;
+
+    private Reconciler(TimedWaiter waiter) {
+        this.waiter = waiter;
+    }
 
     public static Reconciler start(CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
-        var reconciler = new Reconciler();
+        var reconciler = new Reconciler(replica.getWaiter());
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         reconciler.repeat(Duration.ZERO, eventDeliverer::startDeliveries);
         reconciler.repeat(rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
@@ -79,7 +84,7 @@ public final class Reconciler implements AutoCloseable {
     private boolean sleep(Duration duration) {
         try {
             if (!executor.isShutdown()) {
-                Thread.sleep(duration);
+                waiter.sleepFor(duration);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -14,7 +14,7 @@ import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.region.proto.RoundDevices;
-import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.center.log.Futures;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.ControlResult;
@@ -47,7 +47,7 @@ public final class RegionLink {
     private static final Duration CUT_OFF_CALL_TIMEOUT = Duration.ofMillis(500);
 
     private final String region;
-    private final SiteClient client;
+    private final SiteCaller client;
     private final TimeSource timeSource;
     private final Duration callTimeout;
     private volatile @Nullable Contact lastContact;
@@ -56,7 +56,7 @@ public final class RegionLink {
     /** An answer to a status call, and when it arrived. */
     public record Contact(RegionStatus status, long timeMillis) {}
 
-    public RegionLink(String region, SiteClient client, TimeSource timeSource, Duration callTimeout) {
+    public RegionLink(String region, SiteCaller client, TimeSource timeSource, Duration callTimeout) {
         this.region = region;
         this.client = client;
         this.timeSource = timeSource;

@@ -2,7 +2,9 @@ package io.gridshed.center.reconciliation;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.center.log.Futures;
+import io.gridshed.core.time.TimeSource;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -32,11 +34,13 @@ public final class RegionLinks {
     public record Answers<R>(SortedMap<String, R> byRegion, List<String> unreachableRegions) {}
 
     public RegionLinks(NodeContext context, Duration callTimeout) {
-        for (String region : context.config().getRegionNames()) {
-            links.put(
-                    region,
-                    new RegionLink(
-                            region, context.channels().getSiteClient(region), context.timeSource(), callTimeout));
+        this(context.config().getRegionNames(), context.channels()::getSiteClient, context.timeSource(), callTimeout);
+    }
+
+    public RegionLinks(
+            List<String> regions, Function<String, SiteCaller> getCaller, TimeSource timeSource, Duration callTimeout) {
+        for (String region : regions) {
+            links.put(region, new RegionLink(region, getCaller.apply(region), timeSource, callTimeout));
         }
     }
 

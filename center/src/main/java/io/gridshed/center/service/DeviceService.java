@@ -1,9 +1,10 @@
 package io.gridshed.center.service;
 
 import com.google.common.collect.Maps;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.BootstrapNodes;
 import io.gridshed.api.operator.CredentialsRequest;
 import io.gridshed.api.operator.DeviceDetails;
@@ -29,14 +30,21 @@ import java.util.stream.IntStream;
 
 /** Reads, moves and removes devices, and manages their keys. */
 public final class DeviceService {
-    private final NodeContext context;
+    private final ClusterConfig config;
+    private final ClusterSecrets secrets;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
     private final RequestRunner runner;
 
-    DeviceService(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
-        this.context = context;
+    public DeviceService(
+            ClusterConfig config,
+            ClusterSecrets secrets,
+            CenterSettings settings,
+            CenterReplica replica,
+            RegionLinks links) {
+        this.config = config;
+        this.secrets = secrets;
         this.settings = settings;
         this.replica = replica;
         this.links = links;
@@ -61,7 +69,7 @@ public final class DeviceService {
     }
 
     public OperationResponse moveDevices(Caller caller, MoveRequest request) {
-        context.config().getRegion(request.destinationRegion());
+        config.getRegion(request.destinationRegion());
         return releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
     }
 
@@ -84,7 +92,7 @@ public final class DeviceService {
             throws IOException {
         String selectedRegion = request.region();
         if (selectedRegion != null) {
-            context.config().getRegion(selectedRegion);
+            config.getRegion(selectedRegion);
         }
         DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
         List<String> deviceIds = request.deviceIds();
@@ -95,10 +103,9 @@ public final class DeviceService {
                         .toArray();
         runner.recordAction(principal, "export_credentials", request);
         Map<String, String> bootstrapNodes = Maps.toMap(
-                context.config().getRegionNames(),
-                region ->
-                        BootstrapNodes.createNodeList(context.config(), region).toString());
-        var deriver = new DeviceKeyDeriver(context.secrets().readDeviceSecret());
+                config.getRegionNames(),
+                region -> BootstrapNodes.createNodeList(config, region).toString());
+        var deriver = new DeviceKeyDeriver(secrets.readDeviceSecret());
         var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
         for (int index : indexes) {
             String region = directory.getFinalRegion(index);

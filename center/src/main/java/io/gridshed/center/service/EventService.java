@@ -39,7 +39,7 @@ public final class EventService {
     private final RequestRunner runner;
     private final EventQuoter quoter;
 
-    EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+    public EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.settings = settings;
         this.replica = replica;
         this.links = links;

@@ -20,7 +20,7 @@ public final class ExemptionService {
     private final CenterReplica replica;
     private final RequestRunner runner;
 
-    ExemptionService(CenterSettings settings, CenterReplica replica) {
+    public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);

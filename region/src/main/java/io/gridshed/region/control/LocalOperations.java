@@ -44,13 +44,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A change takes an {@code action} that has its request identifier and principal. A request that is refused is not
  * logged.
  */
-final class LocalOperations {
+public final class LocalOperations {
     private final String region;
     private final ControlLog control;
     private final RegionStateMachine state;
     private final StatusReader statusReader;
 
-    LocalOperations(String region, ControlLog control, StatusReader statusReader) {
+    public LocalOperations(String region, ControlLog control, StatusReader statusReader) {
         this.region = region;
         this.control = control;
         this.state = control.getState();
@@ -58,7 +58,7 @@ final class LocalOperations {
     }
 
     /** Refuses an unknown event, so that a mistyped identifier cannot pass for a cancel. */
-    OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
+    public OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
         readEvent(eventId);
         commitCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
         return createResponse(
@@ -70,7 +70,7 @@ final class LocalOperations {
         return createResponse(action, "Cancelled event_ids=" + result.getCancelledEventIdsList(), null, null);
     }
 
-    OperationResponse addExemption(LocalAction.Builder action, ExemptionRequest request) {
+    public OperationResponse addExemption(LocalAction.Builder action, ExemptionRequest request) {
         control.startReadBarrier().join();
         if (isNewRequest(action)) {
             checkExemption(request);

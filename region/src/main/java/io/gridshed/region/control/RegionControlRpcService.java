@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The RPC service that the center calls. Each call blocks its own virtual thread. */
-final class RegionControlRpcService extends RegionControlServiceGrpc.RegionControlServiceImplBase {
+public final class RegionControlRpcService extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     private static final int DEVICE_IDS_PER_MESSAGE = 20_000;
 
     /** A record can hold a request body of 4 MB, and a response may have 64 MB. */
@@ -43,7 +43,7 @@ final class RegionControlRpcService extends RegionControlServiceGrpc.RegionContr
     private final StatusReader statusReader;
     private final CapacityQuoter quoter;
 
-    RegionControlRpcService(ControlLog control, StatusReader statusReader, CapacityQuoter quoter) {
+    public RegionControlRpcService(ControlLog control, StatusReader statusReader, CapacityQuoter quoter) {
         this.control = control;
         this.state = control.getState();
         this.statusReader = statusReader;

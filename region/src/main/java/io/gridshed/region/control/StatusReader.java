@@ -26,7 +26,7 @@ import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Describes the region, an event or a device from committed state and observations. Callers take a barrier first. */
-final class StatusReader {
+public final class StatusReader {
     private static final Duration ONLINE_TIMEOUT = Duration.ofSeconds(90);
 
     private final String nodeId;
@@ -34,7 +34,7 @@ final class StatusReader {
     private final RegionStateMachine state;
     private final DeviceObservations observations;
 
-    StatusReader(String nodeId, ControlLog control, DeviceObservations observations) {
+    public StatusReader(String nodeId, ControlLog control, DeviceObservations observations) {
         this.nodeId = nodeId;
         this.control = control;
         this.state = control.getState();

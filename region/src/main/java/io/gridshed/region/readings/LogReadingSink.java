@@ -12,7 +12,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 
 /** Commits uploads to the readings log, with a separate queue for each priority. */
-final class LogReadingSink implements ReadingSink {
+public final class LogReadingSink implements ReadingSink {
     private static final long QUEUE_CAPACITY_BYTES = 32L << 20;
     private static final int MAX_CURRENT_IN_FLIGHT_COUNT = 2;
 
@@ -30,7 +30,7 @@ final class LogReadingSink implements ReadingSink {
     private final UploadQueue backlogQueue;
     private final Counter unstorableChunkCount;
 
-    LogReadingSink(ReplicatedLog log, ReadingValidator validator, TimeSource timeSource, MeterRegistry metrics) {
+    public LogReadingSink(ReplicatedLog log, ReadingValidator validator, TimeSource timeSource, MeterRegistry metrics) {
         this.validator = validator;
         currentQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_CURRENT_IN_FLIGHT_COUNT);
         backlogQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_BACKLOG_IN_FLIGHT_COUNT);

@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
  *
  * @param ratedWatts maps a device index to its rated power
  */
-record ReadingValidator(
+public record ReadingValidator(
         ReadingGrid grid, ReadingSettings settings, IntUnaryOperator ratedWatts, LongSupplier regionTimeMillis) {
     /** A reading may end this far in the future, which allows for every valid clock error. */
     private static final Duration FUTURE_TOLERANCE = Duration.ofMinutes(5);

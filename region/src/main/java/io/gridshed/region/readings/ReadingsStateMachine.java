@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
-final class ReadingsStateMachine implements StateMachine, ReadingSource {
+public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private static final int FORMAT_VERSION = 1;
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";
@@ -46,7 +46,7 @@ final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final ChangeIndex changes;
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
-    ReadingsStateMachine(ReadingGrid grid, ReadingStore store, StateMachine results, RetentionPins pins) {
+    public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, StateMachine results, RetentionPins pins) {
         this.grid = grid;
         this.store = store;
         this.results = results;

@@ -15,16 +15,16 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>Every quorum that this replica was part of contains other voters. Once the replies intersect all such quorums,
  * their highest term and last entry bound whatever this replica voted for or acknowledged.
  */
-final class RestartRule {
+public final class RestartRule {
     private RestartRule() {}
 
-    sealed interface Decision {}
+    public sealed interface Decision {}
 
     /** Upper bounds on the term and the entries that the replica may have forgotten. */
-    record Bounds(long minimumTerm, TermIndex minimumEntry) implements Decision {}
+    public record Bounds(long minimumTerm, TermIndex minimumEntry) implements Decision {}
 
     /** The replies do not suffice yet. */
-    record Wait(String reason) implements Decision {}
+    public record Wait(String reason) implements Decision {}
 
     /**
      * Evaluates one round of replies.
@@ -33,7 +33,7 @@ final class RestartRule {
      * @param haveOldElectionsEnded whether the round began so long after the start that any election in which the
      *     previous process voted has ended
      */
-    static Decision evaluate(String nodeId, Map<String, ReplicaStatus> statuses, boolean haveOldElectionsEnded) {
+    public static Decision evaluate(String nodeId, Map<String, ReplicaStatus> statuses, boolean haveOldElectionsEnded) {
         Collection<ReplicaStatus> replies = statuses.values();
         ReplicaStatus newest = replies.stream()
                 .max(Comparator.comparing(RatisTypes::getLastEntry).thenComparing(ReplicaStatus::getIsInitialized))

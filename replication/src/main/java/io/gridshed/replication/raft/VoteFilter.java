@@ -7,10 +7,10 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a replica from contradicting what it may have promised before its start. Closed until it has bounds. */
-final class VoteFilter {
+public final class VoteFilter {
     private volatile @Nullable Bounds bounds;
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return bounds != null;
     }
 
@@ -18,13 +18,13 @@ final class VoteFilter {
      * Opens the filter, or replaces its entry bound, which may have named an uncommitted entry that is gone. The first
      * term bound stays, because the replica remembers every vote since.
      */
-    synchronized void updateBounds(Bounds newBounds) {
+    public synchronized void updateBounds(Bounds newBounds) {
         Bounds current = bounds;
         bounds = current == null ? newBounds : new Bounds(current.minimumTerm(), newBounds.minimumEntry());
     }
 
     /** Checks a vote request in either direction; an outbound one includes this replica's vote for itself. */
-    void checkVote(RequestVoteRequestProto request) throws IOException {
+    public void checkVote(RequestVoteRequestProto request) throws IOException {
         Bounds current = getBounds();
         // Ratis sends (0, 0) for an empty log, which sorts below every real entry, since terms start at 1.
         TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
@@ -36,7 +36,7 @@ final class VoteFilter {
     }
 
     /** Checks the term of an append or a snapshot installation. */
-    void checkLeaderTerm(long leaderTerm) throws IOException {
+    public void checkLeaderTerm(long leaderTerm) throws IOException {
         long minimumTerm = getBounds().minimumTerm();
         if (leaderTerm < minimumTerm) {
             throw new IOException("leaderTerm=" + leaderTerm + " is below minimumTerm=" + minimumTerm);

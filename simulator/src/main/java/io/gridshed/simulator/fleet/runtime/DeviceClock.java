@@ -10,7 +10,7 @@ import io.gridshed.simulator.random.WeightedChoice;
  * @param zeroMicros the reference time at which it reads 0
  * @param millisPerMicro its rate
  */
-record DeviceClock(long zeroMicros, double millisPerMicro) {
+public record DeviceClock(long zeroMicros, double millisPerMicro) {
     /** Draws the drift and the offset of {@code device}. */
     static DeviceClock drawClock(
             long seed,
@@ -25,12 +25,12 @@ record DeviceClock(long zeroMicros, double millisPerMicro) {
         return new DeviceClock(originMillis * 1000 - (long) (offsetSeconds * 1e6), (1 + driftPpm / 1e6) / 1000);
     }
 
-    long toDeviceMillis(long referenceMicros) {
+    public long toDeviceMillis(long referenceMicros) {
         return (long) Math.floor((double) (referenceMicros - zeroMicros) * millisPerMicro);
     }
 
     /** Returns the reference time at which this clock starts to read {@code deviceMillis}. */
-    long toReferenceMicros(long deviceMillis) {
+    public long toReferenceMicros(long deviceMillis) {
         return zeroMicros + (long) Math.ceil((double) deviceMillis / millisPerMicro);
     }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import com.google.common.hash.Hashing;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -18,22 +17,9 @@ final class LoggedStateCache {
         int slot = state.hashCode() & (SLOT_COUNT - 1);
         LoggedState cached = slots[slot];
         if (cached == null || !cached.state().equals(state)) {
-            cached = new LoggedState(state, createCommand(state));
+            cached = new LoggedState(state, LoggedCommand.fromState(state, encoded));
             slots[slot] = cached;
         }
         return cached;
-    }
-
-    private LoggedCommand createCommand(DesiredState state) {
-        PayloadWriter.writeDesiredState(encoded.clear(), state);
-        return new LoggedCommand(
-                state.sequenceNumber().epoch(),
-                state.sequenceNumber().index(),
-                state.eventId(),
-                state.isCurtailment(),
-                state.expiresAtMillis() * 1000,
-                Hashing.farmHashFingerprint64()
-                        .hashBytes(encoded.getArray(), 0, encoded.getLength())
-                        .toString());
     }
 }

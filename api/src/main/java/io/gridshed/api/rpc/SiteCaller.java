@@ -1,0 +1,12 @@
+package io.gridshed.api.rpc;
+
+import io.grpc.Channel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Calls whichever node of a site answers, over the real network or a simulated one. */
+public interface SiteCaller {
+    /** Completes with the result or the exception of {@link SiteClient#call}, whose contract applies. */
+    <R> CompletableFuture<R> callAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request);
+}
