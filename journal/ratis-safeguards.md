@@ -18,6 +18,19 @@ The research note said that a no-op through the leader makes it resend lost entr
 the source, the leader goes back only for a rejected request that starts exactly at the old match index plus 1, and
 each rejected heartbeat moves it forward again. We lower the match index when a follower reports a shorter log.
 
+## Two defects that only real processes showed
+
+**A heartbeat committed entry 0.** In one of eight cold starts on a saturated machine, a node never caught up and stayed
+at applied index 0. It had led the first term alone, so its entry 0 differed from the group's. Our first guess was that
+the leader never backed up to index 0. It did. For a request without a previous entry, Ratis takes 0 as the verified
+index where it should take -1, so a heartbeat made the node commit its own entry, and it then refused to replace it. We
+cap the commit index of such requests. `FollowerAppendTest` fails without the cap.
+
+**A replacement answered in the lost node's name.** We replaced a node under a new id at the same address. It caught up
+before it was a member, and the membership change did not finish within 90 s. Ratis does not check whom a request is
+for, so one machine could count as two voters. We check the addressee. Our test had given the replacement a new port;
+it now reuses the old one.
+
 ## Five voters need more than three replies
 
 With three voters a starting node hears from everybody. With five it hears from three of four, which intersects every
@@ -49,7 +62,7 @@ that breaks mid-call while the leader stays is not retried, and ends as "outcome
 
 - While a follower was down, the leader's sender did not wait between attempts. A log line showed call number 587,266
   about 3 s into a term. That is one core per log, just when a cell is degraded. `FollowerAppender` now waits.
-- From the source, not observed: the sender's wake-up signal is lost if it comes just before the wait, so we poll at 2 ms
+- From the source, not observed: the sender's wake-up signal is lost if it comes just before the wait, so we poll at 5 ms
   while the log is active. The apply thread has the same race with a 100 ms poll, which we cannot reach.
 - From the source: the mechanism that orders follower appends runs on the common fork-join pool, where a verifier's
   parallel work could stall the control log. It is off, since appends are serialized anyway.
@@ -59,3 +72,5 @@ that breaks mid-call while the leader stays is not retried, and ends as "outcome
 - Ratis never fsyncs a directory. The hook before each log flush lists the few segment names and syncs only if they
   changed. Real power loss was not tested.
 - A pause of 60 s closes a Ratis server by default. We turned that off, so that a paused node rejoins by itself.
+- Telling Ratis not to call `System.exit` also replaced the server's handler for uncaught exceptions with one that only
+  logs. A log line at shutdown revealed it. We put the original handler back.

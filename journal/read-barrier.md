@@ -32,6 +32,13 @@ The quorum read. It is about three times cheaper, usually keeps devices served t
 with the disk, and adds nothing to the log, so the question of barriers driving snapshots disappears. The no-op remains
 as the one entry with which a starting node proves that it has caught up.
 
+## One stream instead of a call per round
+
+A profile of 15 nodes on 8 cores showed the fixed cost of Raft's messages as the largest item. Status requests now share
+one long-lived gRPC call per peer, and a round needs fewer timers. In one later run, the CPU per barrier was 2.0, 1.8
+and 1.7 ms on the leader and 1.5, 1.6 and 1.3 ms on a follower, against the table above. The runs did not alternate and
+the machine's load differed, so the gain is probable, not established.
+
 ## Details that the idea needs
 
 - Only voters that have caught up since their start count. A rolled-back voter would report too short a log.

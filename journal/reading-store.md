@@ -52,6 +52,22 @@ first thing to change.
 The storm is far from the disk's limit (under 1 GB per replica in 17 s). We have not profiled it. The steady phase used
 51 s of CPU in 10 s; merges left over from the storm probably explain most of that, but we did not separate them.
 
+## Committing at once was the wrong default
+
+The first sink appended whenever fewer than two entries were in flight. Gateways submit every 50 ms, so a nearly idle
+cell committed dozens of entries a second, each with a proposal, two appends, two commit notices and three fsyncs. No
+device needs its acknowledgement that soon: its timeout is 1.5 s. Small batches now wait for up to 200 ms.
+
+30,000 uploads a second for 10 s in freshly started JVMs, three replicas, alternating runs on a loaded machine. The new
+build also polls less in the leader's sender; we did not separate the two changes.
+
+| Sink | Process CPU, s | Commit p50, ms | Commit p99, ms |
+|---|---|---|---|
+| At once | 17.6, 22.5, 21.7 | 25, 12, 16 | 98, 42, 56 |
+| Every 200 ms | 7.6, 7.5, 7.1 | 116, 116, 137 | 223, 218, 269 |
+
+The end-to-end figures above predate this change.
+
 ## Other decisions
 
 - **Impossible values are decided before the log.** The limit depends on the registry, which is in another log. If the

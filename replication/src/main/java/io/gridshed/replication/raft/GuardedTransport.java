@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -88,6 +89,7 @@ final class GuardedTransport implements ServerFactory {
 
     private RequestVoteReplyProto receiveVoteRequest(RaftServer server, RequestVoteRequestProto request)
             throws IOException {
+        checkAddressee(server, request.getServerRequest());
         voteFilter.checkVote(request);
         RequestVoteReplyProto reply = server.requestVote(request);
         if (!request.getPreVote()) {
@@ -116,6 +118,7 @@ final class GuardedTransport implements ServerFactory {
 
     private CompletableFuture<AppendEntriesReplyProto> receiveEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
+        checkAddressee(server, request.getServerRequest());
         voteFilter.checkLeaderTerm(request.getLeaderTerm());
         AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
@@ -155,6 +158,7 @@ final class GuardedTransport implements ServerFactory {
 
     private InstallSnapshotReplyProto receiveSnapshotChunk(RaftServer server, InstallSnapshotRequestProto request)
             throws IOException {
+        checkAddressee(server, request.getServerRequest());
         voteFilter.checkLeaderTerm(request.getLeaderTerm());
         var groupId = ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId());
         // Installation discards queued log writes without completing them, so it must not overlap an append.
@@ -167,6 +171,14 @@ final class GuardedTransport implements ServerFactory {
             return CompletableFuture.completedFuture(result);
         });
         return IOUtils.getFromFuture(reply, () -> "installSnapshot");
+    }
+
+    /** Ratis omits this check, so a new node at a lost node's address would count as both in a quorum. */
+    private static void checkAddressee(RaftServer server, RaftRpcRequestProto request) throws IOException {
+        if (!request.getReplyId().equals(server.getId().toByteString())) {
+            throw new IOException(
+                    "The request is for node " + request.getReplyId().toStringUtf8() + ", not " + server.getId());
+        }
     }
 
     private static @Nullable Object invoke(Object target, Method method, Object[] arguments) throws Throwable {

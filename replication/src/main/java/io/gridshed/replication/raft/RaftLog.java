@@ -32,7 +32,6 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,8 +109,7 @@ public final class RaftLog implements ReplicatedLog {
      * @throws UncheckedIOException if the port is taken, or the directory is locked or corrupt
      */
     public static ReplicatedLog start(LogOptions options, StateMachine stateMachine) {
-        // Ratis otherwise calls System.exit when it cannot bind its port.
-        ExitUtils.disableSystemExit();
+        RatisSettings.disableProcessExit();
         RaftLog log = null;
         try {
             log = new RaftLog(options, stateMachine);

@@ -13,6 +13,7 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -23,6 +24,14 @@ final class RatisSettings {
     private static final int EVENT_LOOP_THREAD_COUNT = 2;
 
     private RatisSettings() {}
+
+    /** Makes Ratis throw instead of calling {@code System.exit}, for example when it cannot bind its port. */
+    static synchronized void disableProcessExit() {
+        // The first use of ExitUtils replaces the process's handler with one that would then only log.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
+        ExitUtils.disableSystemExit();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
+    }
 
     static GrpcTlsConfig createTlsConfig(LogOptions.TlsFiles files) {
         return new GrpcTlsConfig(

@@ -12,6 +12,7 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,9 +118,13 @@ class RaftLogTest {
         try (var group = TestGroup.startVoters(directory, 3)) {
             group.append(0, "before");
             group.stop(2);
-            int replacement = group.addPeer(true);
+            int replacement = group.addReplacement(2);
             int nonVoter = group.addPeer(false);
             group.start(replacement, nonVoter);
+            // The leader still sends to the lost voter's address. The replacement must not answer in its name.
+            awaitCondition()
+                    .during(Duration.ofSeconds(3))
+                    .until(() -> group.getLog(replacement).getStatus().leaderId() == null);
 
             var members =
                     List.of(group.getPeer(0), group.getPeer(1), group.getPeer(replacement), group.getPeer(nonVoter));

@@ -83,6 +83,12 @@ final class TestGroup implements AutoCloseable {
         return peers.size() - 1;
     }
 
+    /** Adds a voter with a new identifier at the address of {@code lostNode}, and returns it. */
+    int addReplacement(int lostNode) {
+        peers.add(new LogPeer("n" + peers.size(), HOST, getPeer(lostNode).port(), true));
+        return peers.size() - 1;
+    }
+
     LogPeer getPeer(int node) {
         return peers.get(node);
     }
