@@ -26,8 +26,14 @@ MESSAGE
 run_cli() {
   local classpath=$1
   shift
-  # shellcheck disable=SC2086 # GRIDSHED_JAVA_OPTIONS holds several options.
+  local simulator_options=
+  if [[ ${1:-} =~ ^(scenario|fleet|bench)$ ]]; then
+    # Millions of long-lived agents: a collector without concurrent work, a small young generation, few TLB misses.
+    simulator_options="-XX:+UseParallelGC -XX:InitialRAMPercentage=20 -XX:NewRatio=9 -XX:MetaspaceSize=256m"
+    [[ $OSTYPE != linux* ]] || simulator_options+=" -XX:+UseTransparentHugePages"
+  fi
+  # shellcheck disable=SC2086 # Each variable holds several options.
   CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
-    ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
+    $simulator_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }

@@ -41,17 +41,17 @@ public final class NodeProcesses {
      * @param isSupervised whether the node exits when this process does, however it ends
      */
     public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
+        Files.createDirectories(directory.resolve("logs"));
+        Files.createDirectories(directory.resolve("run"));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(getJavaOptions());
+        command.addAll(prepareJavaOptions(nodeId));
         command.addAll(extraJavaOptions);
         command.addAll(
                 List.of(MAIN_CLASS, "server", "--config", directory.configFile().toString(), "--node", nodeId));
         if (isSupervised) {
             command.add(SUPERVISED_OPTION);
         }
-        Files.createDirectories(directory.resolve("logs"));
-        Files.createDirectories(directory.resolve("run"));
         var builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(
@@ -110,23 +110,9 @@ public final class NodeProcesses {
         return directory.resolve("run").resolve(nodeId + ".pid");
     }
 
-    /** Sizes each JVM for a machine that it shares with the other nodes. */
-    private List<String> getJavaOptions() {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        List<String> options = new ArrayList<>(List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+UseCompactObjectHeaders",
-                "-XX:+UseG1GC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Xms128m",
-                "-XX:MaxRAMPercentage=" + Math.clamp(120 / nodeCount, 5, 50),
-                "-XX:ActiveProcessorCount="
-                        + Math.clamp(3L * coreCount / nodeCount, Math.min(2, coreCount), coreCount)));
-        if (nodeCount > 2 * coreCount) {
-            // The optimizing compilers of that many JVMs would take most of the CPU for minutes.
-            options.add("-XX:TieredStopAtLevel=1");
-        }
+    private List<String> prepareJavaOptions(String nodeId) throws IOException {
+        List<String> options = new ArrayList<>(NodeJavaOptions.createForThisMachine(nodeCount)
+                .prepareOptions(directory.resolve("run").resolve(nodeId + ".directives.json")));
         String userOptions = System.getenv().getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", "");
         options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(userOptions));
         return options;

@@ -23,11 +23,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Describes the region, an event or a device from committed state and observations. Callers take a barrier first. */
 public final class StatusReader {
     private static final Duration ONLINE_TIMEOUT = Duration.ofSeconds(90);
+
+    /** Counting scans every device and each center node asks every second, so a larger region reuses counts longer. */
+    private static final int DEVICES_PER_MILLISECOND_OF_AGE = 100;
+
+    private static final long MAX_COUNT_AGE_MILLIS = 10_000;
+
+    private record DeviceCounts(
+            long appliedIndex, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
+        boolean isCurrent(long currentIndex, long nowMillis) {
+            long maxAgeMillis = Math.min(ownedCount / DEVICES_PER_MILLISECOND_OF_AGE, MAX_COUNT_AGE_MILLIS);
+            return currentIndex == appliedIndex && Math.abs(nowMillis - timeMillis) < maxAgeMillis;
+        }
+    }
+
+    private volatile @Nullable DeviceCounts deviceCounts;
 
     private final String nodeId;
     private final ControlLog control;
@@ -44,8 +60,7 @@ public final class StatusReader {
     RegionStatus getRegionStatus() {
         RegionHeader header = state.getHeader();
         long nowMillis = control.getRegionTimeMillis();
-        long onlineSinceMillis = nowMillis - ONLINE_TIMEOUT.toMillis();
-        RoaringBitmap owned = state.findOwnedDevices();
+        DeviceCounts counts = getDeviceCounts(header.getAppliedIndex(), nowMillis);
         return RegionStatus.newBuilder()
                 .setCellId(header.getCellId())
                 .setEpoch(header.getEpoch())
@@ -56,11 +71,10 @@ public final class StatusReader {
                 .setRegionTimeMillis(nowMillis)
                 .setNodeId(nodeId)
                 .setIsLeader(control.isLeader())
-                .setDeviceCount(owned.getCardinality())
-                .setOnlineCount(
-                        countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis))
+                .setDeviceCount(counts.ownedCount())
+                .setOnlineCount(counts.onlineCount())
                 .setExemptCount(state.getExemptDevices().getCardinality())
-                .setOptedOutCount(state.findOptedOutDevices("").getCardinality())
+                .setOptedOutCount(counts.optedOutCount())
                 .addAllUnfinishedEventIds(state.getEvents().stream()
                         .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
                         .map(RegionEvent::getEventId)
@@ -168,6 +182,22 @@ public final class StatusReader {
     private boolean isCurtailed(int deviceIndex) {
         long measurement = observations.getMeasurement(deviceIndex);
         return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
+    }
+
+    private DeviceCounts getDeviceCounts(long appliedIndex, long nowMillis) {
+        DeviceCounts counts = deviceCounts;
+        if (counts == null || !counts.isCurrent(appliedIndex, nowMillis)) {
+            long onlineSinceMillis = nowMillis - ONLINE_TIMEOUT.toMillis();
+            RoaringBitmap owned = state.findOwnedDevices();
+            counts = new DeviceCounts(
+                    appliedIndex,
+                    nowMillis,
+                    owned.getCardinality(),
+                    countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis),
+                    state.findOptedOutDevices("").getCardinality());
+            deviceCounts = counts;
+        }
+        return counts;
     }
 
     private static int countDevices(RoaringBitmap devices, IntPredicate filter) {

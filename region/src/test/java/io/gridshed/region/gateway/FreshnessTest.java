@@ -58,10 +58,14 @@ class FreshnessTest {
 
     @Test
     void answersSyncOnlyAfterBarrierThatStartedLater() {
+        // No earlier sync may be waiting, because a reply to it would be correct.
+        cell.lossProbability = 1;
+        cell.runFor(500);
         cell.barrierLatencyMillis = 150;
         cell.log.curtailAllDevices("E1");
         cell.runFor(100);
         cell.transmissions.clear();
+        cell.lossProbability = 0;
         // Barriers that started before this still complete, after the syncs below have arrived.
         cell.nodes.forEach(node -> node.control.isCutOff = true);
         reconnectDevices();

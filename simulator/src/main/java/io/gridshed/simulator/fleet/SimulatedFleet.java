@@ -251,7 +251,7 @@ public final class SimulatedFleet implements Fleet {
                 : Math.clamp(
                         devices.length / MIN_DEVICES_PER_THREAD,
                         1,
-                        Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+                        Runtime.getRuntime().availableProcessors());
         Population population = options.population();
         List<int[]> partitions = new ArrayList<>();
         int start = 0;

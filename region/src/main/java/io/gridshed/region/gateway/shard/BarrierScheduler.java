@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class BarrierScheduler {
     private static final long SEND_WINDOW_NANOS = ControlTiming.SEND_WINDOW.toNanos();
 
+    /** Syncs arrive all the time and are not urgent, and their barriers are most of an idle node's messages. */
+    private static final int SYNC_INTERVAL_FACTOR = 3;
+
     /**
      * A completed barrier. Read it before the shadows that it vouches for.
      *
@@ -42,7 +45,7 @@ final class BarrierScheduler {
         this.counters = counters;
         intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
         long nowNanos = timeSource.getMonotonicNanos();
-        newestStart = new AtomicReference<>(new Start(0, nowNanos - intervalNanos));
+        newestStart = new AtomicReference<>(new Start(0, nowNanos - SYNC_INTERVAL_FACTOR * intervalNanos));
         newestCompleted = new AtomicReference<>(new Barrier(0, nowNanos));
     }
 
@@ -55,11 +58,20 @@ final class BarrierScheduler {
         return newestCompleted.get();
     }
 
-    /** Starts a barrier, unless one started within the interval. */
+    /** Starts a barrier for pushes, unless one started within the interval. */
     void requestBarrier() {
+        startBarrierIfDue(intervalNanos);
+    }
+
+    /** Starts a barrier for sync replies, unless one started within {@link #SYNC_INTERVAL_FACTOR} intervals. */
+    void requestSyncBarrier() {
+        startBarrierIfDue(SYNC_INTERVAL_FACTOR * intervalNanos);
+    }
+
+    private void startBarrierIfDue(long minIntervalNanos) {
         Start previous = newestStart.get();
         long nowNanos = timeSource.getMonotonicNanos();
-        if (nowNanos - previous.timeNanos() < intervalNanos) {
+        if (nowNanos - previous.timeNanos() < minIntervalNanos) {
             return;
         }
         var start = new Start(previous.number() + 1, nowNanos);

@@ -10,7 +10,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param backlogThreadCount the number of threads on the backlog port
  * @param pollIntervalMs how long an idle thread sleeps between polls of its socket; 0 wakes it for every datagram,
  *     which saves half an interval of latency and costs CPU (journal/gateway-profiling.md)
- * @param barrierIntervalMs the least time between the starts of two read barriers
+ * @param barrierIntervalMs the least time between the starts of two read barriers for pushes; for sync replies
+ *     alone, it is three times as long
  * @param standbyPushDelayMs how long a standby waits for the primary's digest in {@link PushMode#DELAYED_STANDBY}
  * @param silentSessionS the time without a sync after which a device gets only one push, as from a standby; it should
  *     exceed two keepalive intervals
@@ -34,7 +35,7 @@ public record GatewaySettings(
     public static final String SECTION = "gateway";
 
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(0, 1, 5, 50, PushMode.DELAYED_STANDBY, 500, 65, 400_000, 2, 20, 18_000);
+            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 400_000, 2, 20, 18_000);
 
     /** Which of a device's two nodes push. journal/gateway-push.md compares the modes. */
     public enum PushMode {

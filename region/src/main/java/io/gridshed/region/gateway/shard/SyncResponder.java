@@ -63,7 +63,7 @@ final class SyncResponder {
         if (pendingSyncs.isEmpty()) {
             return false;
         }
-        core.getBarriers().requestBarrier();
+        core.getBarriers().requestSyncBarrier();
         Barrier barrier = core.getBarriers().getNewestCompleted();
         boolean isSendWindowOpen = barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos());
         boolean isClockValid = core.getControl().isClockValid();

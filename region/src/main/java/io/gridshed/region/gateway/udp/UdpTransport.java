@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class UdpTransport implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(UdpTransport.class);
 
-    private final GatewayCore core;
+    /** The backlog port is idle most of the time and never urgent, so its threads wake up this much less often. */
+    private static final int BACKLOG_POLL_FACTOR = 5;
+
     private final SocketProvider provider;
     private final List<UdpSocket> deviceSockets;
     private final List<UdpSocket> backlogSockets;
@@ -26,7 +28,6 @@ public final class UdpTransport implements AutoCloseable {
     private final List<WorkerThread> threads = new ArrayList<>();
 
     private UdpTransport(GatewayCore core, byte[] deviceSecret, SocketProvider provider) {
-        this.core = core;
         this.provider = provider;
         deviceSockets = createSockets(core, provider, core.getShards().size());
         backlogSockets = createSockets(core, provider, core.getBacklogWorkers().size());
@@ -43,19 +44,22 @@ public final class UdpTransport implements AutoCloseable {
             throws IOException {
         var transport = new UdpTransport(core, deviceSecret, provider);
         CoapBinding binding = transport.binding;
+        int pollIntervalMillis = core.getSettings().pollIntervalMs();
         try {
             transport.startThreads(
                     "gateway-shard-",
                     core.getShards(),
                     transport.deviceSockets,
                     binding::createDeviceInput,
-                    deviceAddress);
+                    deviceAddress,
+                    pollIntervalMillis);
             transport.startThreads(
                     "gateway-backlog-",
                     core.getBacklogWorkers(),
                     transport.backlogSockets,
                     binding::createBacklogInput,
-                    backlogAddress);
+                    backlogAddress,
+                    BACKLOG_POLL_FACTOR * pollIntervalMillis);
         } catch (IOException e) {
             transport.close();
             throw e;
@@ -78,7 +82,8 @@ public final class UdpTransport implements AutoCloseable {
             List<? extends Worker> workers,
             List<UdpSocket> sockets,
             Supplier<DatagramInput> inputs,
-            InetSocketAddress address)
+            InetSocketAddress address,
+            int pollIntervalMillis)
             throws IOException {
         for (int index = 0; index < workers.size(); index++) {
             var thread = new WorkerThread(
@@ -88,7 +93,7 @@ public final class UdpTransport implements AutoCloseable {
                     inputs.get(),
                     address,
                     provider,
-                    core.getSettings().pollIntervalMs());
+                    pollIntervalMillis);
             threads.add(thread);
             thread.startThread();
         }

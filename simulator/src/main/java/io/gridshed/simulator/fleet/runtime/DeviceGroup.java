@@ -35,6 +35,10 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private static final int DEVICES_PER_SOCKET = 32_768;
     private static final int MIN_SOCKET_COUNT = 4;
     private static final double OVERRIDE_APPLIANCE_HOURS = 8;
+
+    /** The devices that may be connecting at once. More would queue at busy nodes until their requests time out. */
+    private static final int BOOT_WINDOW_SIZE = 1500;
+
     private static final int MAX_BOOTS_PER_TICK = 16;
     private static final int MAX_BOOT_LAG_MILLIS = 20;
 
@@ -226,8 +230,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         if (loop.isLagging(MAX_BOOT_LAG_MILLIS)) {
             return;
         }
-        int windowSize = Math.clamp(devices.length / 40, 500, 8000);
-        int freeCount = windowSize - (bootedCount - context.readiness().connectedCount);
+        int freeCount = BOOT_WINDOW_SIZE - (bootedCount - context.readiness().connectedCount);
         int minimumCount = loop.getNextTick() % 8 == 0 ? 1 : 0;
         int endSlot = Math.min(devices.length, bootedCount + Math.clamp(freeCount, minimumCount, MAX_BOOTS_PER_TICK));
         while (bootedCount < endSlot) {

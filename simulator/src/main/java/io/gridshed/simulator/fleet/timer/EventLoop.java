@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
 /**
- * A thread that polls for input and runs timers, once per tick. A tick is one millisecond of the reference clock.
+ * A thread that polls for input and runs timers, every few ticks. A tick is one millisecond of the reference clock.
  *
  * <p>It never waits on a socket. A sender therefore pays for no wake-up, and the work of a tick is one batch.
  *
@@ -23,6 +23,9 @@ public final class EventLoop {
     private static final long MAX_POLL_INTERVAL_MICROS = 2000;
     /** While input or tasks are behind, the worker's timers still get a turn this often. */
     private static final long MAX_TIMER_PAUSE_MICROS = 50_000;
+
+    /** A wake-up costs as much as several exchanges, so a loop that is not behind lets a few ticks accumulate. */
+    private static final long EXTRA_SLEEP_MICROS = 3000;
 
     private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -175,8 +178,13 @@ public final class EventLoop {
             runTimers(worker);
         }
         if (!hasMoreInput) {
-            LockSupport.parkNanos((Math.min(nextTaskTick, nextTimerTick) * 1000 - ReferenceClock.getMicros()) * 1000);
+            LockSupport.parkNanos(computeSleepMicros() * 1000);
         }
+    }
+
+    private long computeSleepMicros() {
+        long untilNextTickMicros = Math.min(nextTaskTick, nextTimerTick) * 1000 - ReferenceClock.getMicros();
+        return untilNextTickMicros < -MAX_POLL_INTERVAL_MICROS ? 0 : untilNextTickMicros + EXTRA_SLEEP_MICROS;
     }
 
     private void runTimers(Worker worker) {
