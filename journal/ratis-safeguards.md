@@ -74,3 +74,10 @@ that breaks mid-call while the leader stays is not retried, and ends as "outcome
 - A pause of 60 s closes a Ratis server by default. We turned that off, so that a paused node rejoins by itself.
 - Telling Ratis not to call `System.exit` also replaced the server's handler for uncaught exceptions with one that only
   logs. A log line at shutdown revealed it. We put the original handler back.
+
+## Fifteen nodes on two cores
+
+The election timeout of 0.5-1 s had to hold up on a small machine too. We pinned 15 nodes to two cores that other work
+was also using (load 60 on 32 cores). They became ready after 154 s, at terms between 1 and 7, and no term changed in the
+next 40 s without traffic. An earlier attempt, at load 150, was not ready after 100 s. We have no figure for two idle
+cores, or under traffic.
