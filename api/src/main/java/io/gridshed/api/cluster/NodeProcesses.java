@@ -23,6 +23,7 @@ public final class NodeProcesses {
     public static final String SUPERVISED_OPTION = "--supervised";
 
     private static final String MAIN_CLASS = "io.gridshed.cli.Main";
+    private static final List<Integer> SIGNAL_EXIT_STATUSES = List.of(128 + 9, 128 + 15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterDirectory directory;
@@ -79,6 +80,12 @@ public final class NodeProcesses {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns whether a node that this object started has exited by itself, rather than on SIGKILL or SIGTERM. */
+    public boolean hasCrashed(String nodeId) {
+        Process child = children.get(nodeId);
+        return child != null && !child.isAlive() && !SIGNAL_EXIT_STATUSES.contains(child.exitValue());
     }
 
     /** Asks the nodes to stop, kills those that do not, and returns when all have ended. */

@@ -1,6 +1,6 @@
 # The scenario of `gridshed demo`: a small fleet, with short reading intervals and rounds so that it ends quickly.
 name: demo
-duration_s: 95
+duration_s: 76
 seed: 1
 device_count: 40000
 feeder_count: 60
@@ -29,7 +29,7 @@ network:
 clocks:
   device_drift_ppm_max: 200
 timeline:
-  - {at_s: 2, action: submit_event, event_id: E1, scope: all, target_mw: 6, end_at_s: 3600, retry_until_s: 30}
-  - {at_s: 25, action: amend_event, event_id: E1, target_mw: 10, retry_until_s: 50}
-  - {at_s: 55, action: cancel_event, event_id: E1, retry_until_s: 85}
-  - {at_s: 93, action: request_results, event_id: E1}
+  - {at_s: 1, action: submit_event, event_id: E1, scope: all, target_mw: 6, end_at_s: 3600, retry_until_s: 20}
+  - {at_s: 20, action: amend_event, event_id: E1, target_mw: 10, retry_until_s: 40}
+  - {at_s: 42, action: cancel_event, event_id: E1, retry_until_s: 70}
+  - {at_s: 76, action: request_results, event_id: E1}

@@ -25,6 +25,7 @@ public final class FaultyCluster implements AutoCloseable {
     private final ServerClocks clocks;
     private final Set<String> pausedNodeIds = ConcurrentHashMap.newKeySet();
     private final Set<String> unpoweredNodeIds = ConcurrentHashMap.newKeySet();
+    private final List<String> crashedNodeIds = new ArrayList<>();
     private boolean isClosed;
 
     /** @param network null if the nodes dial each other directly, which rules out link faults and power cuts */
@@ -64,7 +65,17 @@ public final class FaultyCluster implements AutoCloseable {
         return Set.copyOf(unpoweredNodeIds);
     }
 
+    /** Returns a node's identifier for each time that it has exited by itself. */
+    public synchronized List<String> findCrashedNodeIds() {
+        return Stream.concat(
+                        crashedNodeIds.stream(), config.getNodeIds().stream().filter(processes::hasCrashed))
+                .toList();
+    }
+
     public synchronized void startNode(String nodeId) throws IOException {
+        if (processes.hasCrashed(nodeId)) {
+            crashedNodeIds.add(nodeId);
+        }
         if (isClosed) {
             throw new IOException("Cannot start node=" + nodeId + ": the cluster is stopping");
         }
@@ -129,13 +140,6 @@ public final class FaultyCluster implements AutoCloseable {
                 startNode(nodeId);
             }
         }
-    }
-
-    /** Returns the nodes whose process has ended although no fault ended it. */
-    public List<String> findCrashedNodeIds() {
-        return config.getNodeIds().stream()
-                .filter(id -> processes.findProcess(id).isEmpty() && !unpoweredNodeIds.contains(id))
-                .toList();
     }
 
     @Override

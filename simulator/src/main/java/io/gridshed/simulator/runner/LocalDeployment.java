@@ -87,7 +87,7 @@ public final class LocalDeployment implements Deployment {
     @Override
     public List<String> recoverCluster() throws IOException, InterruptedException {
         List<String> crashes = cluster.findCrashedNodeIds().stream()
-                .map(id -> "node " + id + " stopped without an injected fault; see "
+                .map(id -> "node " + id + " exited by itself; see "
                         + cluster.getProcesses().getLogFile(id))
                 .toList();
         cluster.endFaults();
