@@ -1,0 +1,50 @@
+# long-hold.yaml with the devices of peak-event.yaml, decay, rebound and a day 10% above its history.
+name: long-hold-statistical
+duration_s: 2200
+seed: 1
+device_count: 5000000
+feeder_count: 3000
+cluster: {nodes_per_region: 3, center_nodes: 3}
+fleet:
+  region_fractions: {north: 0.36, south: 0.30, east: 0.21, west: 0.13}
+  hot_feeders:
+    - {feeder_id: downtown, region: north, fleet_fraction: 0.02}
+    - {feeder_id: harbor, region: east, fleet_fraction: 0.01}
+  feeder_size_sigma: 0.7
+  exempt_fraction: 0.015
+  opted_out_fraction: 0.015
+  permanently_offline_fraction: 0.05
+  load_model: statistical
+  device_types:
+    thermostat:   {fraction: 0.55, load_kw_mean: 1.6, shed_kw_mean: 0.32, shed_kw_sigma: 0.1, active_fraction: 1.0}
+    water_heater: {fraction: 0.30, load_kw_mean: 4.0, shed_kw_mean: 4.0, shed_kw_sigma: 0.1, active_fraction: 0.08}
+    battery:      {fraction: 0.05, load_kw_mean: 0.0, shed_kw_mean: 0.32, shed_kw_sigma: 0.1, active_fraction: 1.0}
+    ev_charger:   {fraction: 0.10, load_kw_mean: 6.4, shed_kw_mean: 6.4, shed_kw_sigma: 0.1, active_fraction: 0.05}
+telemetry: {interval_s: 60, history_h: 4}
+network:
+  device_links:
+    - {class: home, fraction: 1.0, loss: 0.05, duplication: 0.02, delay_ms: {median: 40, p99: 400}, uplink_kbit_s: 1000}
+  loss_burst_length_mean: 1
+  idle_mapping_timeout_s: [30, 180]
+  device_outages: {rate_per_h: 0.1, duration_s: {median: 30, p99: 600}}
+  center_region_round_trip_ms: {north: 10, south: 20, east: 30, west: 40}
+  intra_site_round_trip_ms: 1
+clocks:
+  device_drift_ppm_max: 200
+  device_offsets:
+    - {fraction: 0.95, offset_s: [-5, 5]}
+    - {fraction: 0.05, offset_s: [-1800, 1800]}
+  server_offset_ms_max: 100
+behavior:
+  time_factor: 6
+  thermostat_override_rate_by_hour: [0.05, 0.08, 0.10]
+  confirm_without_shed_fraction: 0.03
+  enrolled_kw_error_by_region: {north: 1.2, west: 0.85}
+  thermostat_shed_factor_by_hour: [1, 0.8, 0.6]
+  current_day_load_factor: 1.1
+  rebound: {peak_factor: 0.6, decay_min: 30}
+timeline:
+  - {at_s: 30, action: submit_event, event_id: E1, scope: all, target_mw: 400, start_at_s: 120, end_at_s: 1800}
+  - {at_s: 720, action: amend_event, event_id: E1, target_mw: 800}
+  - {at_s: 1320, action: amend_event, event_id: E1, target_mw: 500}
+  - {at_s: 2160, action: request_results, event_id: E1}
