@@ -82,17 +82,26 @@ final class EventReporter {
                 buildMinutes(eventId, schedule, shed));
     }
 
-    /** A region that the first cancel did not reach went on curtailing, for a time that only its result records. */
+    /**
+     * Returns when the event ended in {@code region}. A cancel takes effect between its first attempt and the response
+     * that lists the region, and only the region's result records when. A result outside these bounds is not believed.
+     */
     private static long findEndMicros(
             String region, List<OperatorRequest> requests, EventSchedule schedule, List<ResultRecord> results) {
-        boolean missedCancel = requests.stream()
+        List<OperatorRecord> cancels = requests.stream()
                 .filter(request -> request.hasAction(OperatorRecord.CANCEL_EVENT))
-                .limit(1)
-                .anyMatch(cancel -> !cancel.answer().effectiveRegions().contains(region));
+                .map(OperatorRequest::answer)
+                .toList();
+        long latestMicros = cancels.stream()
+                .filter(cancel -> cancel.effectiveRegions().contains(region))
+                .mapToLong(OperatorRecord::receivedMicros)
+                .min()
+                .orElse(cancels.isEmpty() ? schedule.endMicros() : Long.MAX_VALUE);
         return results.stream()
-                .filter(result -> missedCancel && region.equals(result.region()))
+                .filter(result -> region.equals(result.region()))
                 .flatMap(result -> result.manifest().findValuesAsText("window_end").stream())
                 .mapToLong(text -> ReferenceClock.toMicros(Instant.parse(text)))
+                .map(endMicros -> Math.clamp(endMicros, schedule.endMicros(), latestMicros))
                 .max()
                 .orElse(schedule.endMicros());
     }

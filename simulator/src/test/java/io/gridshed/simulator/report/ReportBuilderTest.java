@@ -155,22 +155,33 @@ class ReportBuilderTest {
     void extendsTheWindowOfARegionThatMissedTheCancel() throws IOException {
         addRequest("a", "submit_event", 40, "acknowledged", "");
         addRequest("b", "cancel_event", 100, "pending", "effective_regions: [north]");
-        double[] wattHours = new double[250];
-        Arrays.fill(wattHours, 1000);
-        JsonNode manifest = Mappers.JSON
-                .createObjectNode()
-                .put("window_end", Instant.ofEpochSecond(START_SECONDS + 220).toString());
-        for (String region : List.of("north", "east")) {
-            history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", region, START_SECONDS, wattHours));
-            history.appendRecord(
-                    HistoryFile.RESULTS, new ResultRecord(null, 1, "E1", region, 1, "h", null, 5, manifest));
-        }
+        addRegionalResult("north", 100);
+        addRegionalResult("east", 220);
 
         Report.Event event = buildReport().events().getFirst();
 
         assertThat(event.trueShedKilowattHours()).isCloseTo(60 + 180, within(1e-9));
         assertThat(event.verifiedShedKilowattHours()).isEqualTo(10);
         assertThat(event.largestRestoreStepMegawatts()).isCloseTo(3.6, within(1e-9));
+    }
+
+    @Test
+    void endsTheWindowWhenARetriedCancelTookEffect() throws IOException {
+        addRequest("a", "submit_event", 40, "acknowledged", "");
+        addRequest("b", "cancel_event", 90, "unknown", "");
+        addRequest("b", "cancel_event", 135, "acknowledged", "effective_regions: [north]");
+        addRegionalResult("north", 160);
+
+        assertThat(buildReport().events().getFirst().trueShedKilowattHours()).isCloseTo(120, within(1e-9));
+    }
+
+    @Test
+    void ignoresAWindowEndAfterTheResponseToTheCancel() throws IOException {
+        addRequest("a", "submit_event", 40, "acknowledged", "");
+        addRequest("b", "cancel_event", 90, "acknowledged", "effective_regions: [north]");
+        addRegionalResult("north", 220);
+
+        assertThat(buildReport().events().getFirst().trueShedKilowattHours()).isCloseTo(60, within(1e-9));
     }
 
     @Test
@@ -196,6 +207,19 @@ class ReportBuilderTest {
         String yaml = "{request_id: %s, action: %s, event_id: E1, sent_us: %d, received_us: %d, outcome: %s, %s}"
                 .formatted(requestId, action, toMicros(atSeconds), toMicros(atSeconds + 1), outcome, otherKeys);
         history.appendRecord(HistoryFile.OPERATOR, FleetFixtures.parseYaml(yaml, OperatorRecord.class));
+    }
+
+    /** Adds a true shed of 1 kWh per second, and a result of 5 kWh. */
+    private void addRegionalResult(String region, int windowEndSeconds) {
+        double[] wattHours = new double[250];
+        Arrays.fill(wattHours, 1000);
+        JsonNode manifest = Mappers.JSON
+                .createObjectNode()
+                .put(
+                        "window_end",
+                        Instant.ofEpochSecond(START_SECONDS + windowEndSeconds).toString());
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", region, START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.RESULTS, new ResultRecord(null, 1, "E1", region, 1, "h", null, 5, manifest));
     }
 
     private void addRound(String region, int revision, int index, List<String> addedIds, List<String> releasedIds) {
