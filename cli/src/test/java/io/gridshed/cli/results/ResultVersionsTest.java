@@ -250,6 +250,20 @@ class ResultVersionsTest {
     }
 
     @Test
+    void leavesTheReboundOfAConcurrentEventOutOfTheControlGroup() throws IOException {
+        startCluster("north");
+        int control = CANDIDATES.getFirst();
+        north.startEvent("E2", Duration.ofHours(1), 0, List.of(control));
+        List<Reading> readings = ResultCluster.createReadings();
+        readings.addAll(0, List.of(new Reading(control, 0, 0), new Reading(control, 1, 5000)));
+        cluster.runEvent(readings);
+
+        ResultVersion version = cluster.client.requestVersion("E1");
+
+        assertThat(version.event().manifest().totals().shedWh()).isEqualTo(REGION_SHED_WH);
+    }
+
+    @Test
     void settlesAPeriodAndCarriesARestatementIntoTheNext() throws IOException {
         startCluster("north");
         cluster.runEvent(ResultCluster.createReadings());

@@ -132,6 +132,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
                 .setAddedDevices(Bitmaps.encodeBitmap(createBitmap(deviceIndexes)));
         if (event.getRoundNumber() == 0) {
             round.setDesign(EventDesign.newBuilder()
+                    .setSurveyMillis(nowMillis)
                     .addStrata(StratumDesign.newBuilder().setDeviceType("THERMOSTAT"))
                     .addStratumBitPlanes(Bitmaps.encodeBitmap(createBitmap(CANDIDATES))));
         }

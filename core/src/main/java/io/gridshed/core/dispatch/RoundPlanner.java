@@ -247,9 +247,7 @@ public final class RoundPlanner {
     private RoaringBitmap findSelectedByOthers(EventSpec spec, long sinceMillis) {
         var selected = new RoaringBitmap();
         for (RegionEvent other : state.getEvents()) {
-            boolean overlaps = other.getPhase() != EventPhase.EVENT_PHASE_FINISHED
-                    || other.revisions().getLast().timeMillis() > sinceMillis;
-            if (overlaps && !other.getEventId().equals(spec.getEventId())) {
+            if (!other.wasFinishedBy(sinceMillis) && !other.getEventId().equals(spec.getEventId())) {
                 selected.or(other.selectedDevices());
             }
         }

@@ -47,6 +47,12 @@ public record RegionEvent(
         return getPhase() == EventPhase.EVENT_PHASE_RUNNING;
     }
 
+    /** Returns whether the event had released its last device, for good, by {@code timeMillis}. */
+    public boolean wasFinishedBy(long timeMillis) {
+        return getPhase() == EventPhase.EVENT_PHASE_FINISHED
+                && revisions.getLast().timeMillis() <= timeMillis;
+    }
+
     /** Returns the region time at which the event was cancelled, or 0. */
     public long getCancelMillis() {
         return revisions.getLast().cancelMillis();

@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which intervals of a device belong to another event, so that none is credited twice.
  *
- * <p>An interval can belong to any event whose window contains it and that ever selected the device. It belongs to the
- * one whose curtailment began last before the interval's end or, if none had begun, to the one that selected the
- * device first. No log entry after the end of an event's window changes the outcome for that window, so versions with
- * different cuts agree. In the control arm and the rebound period, every interval after another event's curtailment
- * began, to the end of that event's window, is excluded.
+ * <p>An interval belongs to the event whose curtailment of the device began last before the interval's end or, if none
+ * had begun, to the one that selected the device first, among those whose window contains the interval. No log entry
+ * after the end of an event's window changes the outcome for that window, so versions with different cuts agree.
+ *
+ * <p>A concurrent event keeps the device after its own window, because the device's restore and rebound would bias this
+ * event's rows and control group. An event that had finished before this one's survey does not: its devices were
+ * divided between the arms at random.
  */
 final class IntervalOwnership {
-    private record EventExtent(RegionEvent event, int startOffset, int endOffset) {}
+    /** @param claimEndOffset where the event's claims on its devices end */
+    private record EventExtent(RegionEvent event, int startOffset, int endOffset, int claimEndOffset) {}
 
     /** One addition of a device to an event, which takes effect in the interval at {@code firstOffset}. */
     private record Claim(EventExtent extent, long logIndex, int firstOffset) {}
@@ -30,10 +33,11 @@ final class IntervalOwnership {
 
     IntervalOwnership(RegionEvent event, List<RegionEvent> otherEvents, VerificationParameters parameters) {
         this.parameters = parameters;
-        ownExtent = computeExtent(event);
+        ownExtent = computeExtent(event, true);
         otherExtents = otherEvents.stream()
-                .map(this::computeExtent)
-                .filter(extent -> extent.endOffset > 0 && extent.startOffset < parameters.countMeasuredIntervals())
+                .map(other ->
+                        computeExtent(other, !other.wasFinishedBy(event.design().getSurveyMillis())))
+                .filter(extent -> extent.claimEndOffset > 0 && extent.startOffset < parameters.countMeasuredIntervals())
                 .toList();
     }
 
@@ -61,15 +65,17 @@ final class IntervalOwnership {
         Claim firstSelected = null;
         boolean isTreatedInWindow = false;
         for (Claim claim : claims) {
-            if (offset < claim.extent.startOffset || offset >= claim.extent.endOffset) {
+            if (offset < claim.extent.startOffset || offset >= claim.extent.claimEndOffset) {
                 continue;
             }
-            isTreatedInWindow |= isOwn(claim);
             if (claim.firstOffset <= offset && (lastBegun == null || claim.logIndex > lastBegun.logIndex)) {
                 lastBegun = claim;
             }
-            if (firstSelected == null || claim.logIndex < firstSelected.logIndex) {
-                firstSelected = claim;
+            if (offset < claim.extent.endOffset) {
+                isTreatedInWindow |= isOwn(claim);
+                if (firstSelected == null || claim.logIndex < firstSelected.logIndex) {
+                    firstSelected = claim;
+                }
             }
         }
         return lastBegun != null ? !isOwn(lastBegun) : isTreatedInWindow && !isOwn(firstSelected);
@@ -91,9 +97,11 @@ final class IntervalOwnership {
         }
     }
 
-    private EventExtent computeExtent(RegionEvent event) {
+    private EventExtent computeExtent(RegionEvent event, boolean isConcurrent) {
         EventWindow window = EventWindow.computeWindow(event, parameters.intervalSeconds());
-        return new EventExtent(event, computeOffset(window.startMillis()), computeOffset(window.endMillis()));
+        int endOffset = computeOffset(window.endMillis());
+        return new EventExtent(
+                event, computeOffset(window.startMillis()), endOffset, isConcurrent ? Integer.MAX_VALUE : endOffset);
     }
 
     private int computeOffset(long timeMillis) {

@@ -59,8 +59,10 @@ public final class ResultSummary {
 
     public ResultTotals computeTotals() {
         double variance = 0;
+        double roundingErrorWh = 0;
         for (StratumStatistics stratum : statistics.values()) {
             variance += stratum.computeVariance();
+            roundingErrorWh += stratum.getRoundingErrorWh();
         }
         Map<String, Long> flagCounts = new TreeMap<>();
         flags.forEachEntry((flag, count) -> flagCounts.put(flag.toString(), (long) count));
@@ -68,6 +70,7 @@ public final class ResultSummary {
                 treatedCount,
                 controlCount,
                 shedWh,
+                Math.round(roundingErrorWh),
                 variance,
                 reboundWh,
                 grossDischargeWh,

@@ -8,8 +8,10 @@ import java.util.TreeMap;
 /**
  * Sums of rounded rows of treated devices.
  *
- * @param standardErrorWh the standard error of {@code shedWh}; it covers only rows computed from a control group
- * @param shedLowWh the lower limit of the 95% confidence interval of {@code shedWh}
+ * @param roundingErrorWh {@code shedWh} less the sum of the unrounded rows; it covers only rows computed from a control group
+ * @param standardErrorWh the standard error of the sum of the unrounded rows; it covers the same rows
+ * @param shedLowWh the lower limit of the 95% confidence interval of the true shed, which is centered on the sum of the
+ *     unrounded rows and extended to contain {@code shedWh}
  * @param shedHighWh the upper limit of that interval
  * @param flagCounts the number of treated devices with each flag
  */
@@ -17,6 +19,7 @@ public record ResultTotals(
         long treatedCount,
         long controlCount,
         long shedWh,
+        long roundingErrorWh,
         long standardErrorWh,
         long shedLowWh,
         long shedHighWh,
@@ -35,6 +38,7 @@ public record ResultTotals(
             long treatedCount,
             long controlCount,
             long shedWh,
+            long roundingErrorWh,
             double variance,
             long reboundWh,
             long grossDischargeWh,
@@ -46,16 +50,17 @@ public record ResultTotals(
                 treatedCount,
                 controlCount,
                 shedWh,
+                roundingErrorWh,
                 Math.round(standardErrorWh),
-                shedWh - marginWh,
-                shedWh + marginWh,
+                Math.min(shedWh, shedWh - roundingErrorWh - marginWh),
+                Math.max(shedWh, shedWh - roundingErrorWh + marginWh),
                 reboundWh,
                 grossDischargeWh,
                 missingIntervalCount,
                 flagCounts);
     }
 
-    /** Adds totals whose errors are independent. */
+    /** Adds totals whose sampling errors are independent. */
     public static ResultTotals sumTotals(List<ResultTotals> parts) {
         Map<String, Long> flagCounts = new TreeMap<>();
         double variance = 0;
@@ -67,6 +72,7 @@ public record ResultTotals(
                 parts.stream().mapToLong(ResultTotals::treatedCount).sum(),
                 parts.stream().mapToLong(ResultTotals::controlCount).sum(),
                 parts.stream().mapToLong(ResultTotals::shedWh).sum(),
+                parts.stream().mapToLong(ResultTotals::roundingErrorWh).sum(),
                 variance,
                 parts.stream().mapToLong(ResultTotals::reboundWh).sum(),
                 parts.stream().mapToLong(ResultTotals::grossDischargeWh).sum(),

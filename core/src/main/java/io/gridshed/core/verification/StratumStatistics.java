@@ -41,16 +41,20 @@ public final class StratumStatistics {
     }
 
     /**
-     * Returns the variance of {@link #getShedWh} in square watt-hours. Devices without a profile share one baseline
-     * and so round in the same direction; that error does not average out, and is included.
+     * Returns {@link #getShedWh} less the sum of the unrounded rows. Devices without a profile share one baseline and so
+     * round in the same direction; this error does not average out.
      */
+    public double getRoundingErrorWh() {
+        return roundingErrorWh;
+    }
+
+    /** Returns the sampling variance of the sum of the unrounded rows, in square watt-hours. */
     public double computeVariance() {
         if (controlCount < 2) {
             return 0;
         }
         double sampleVariance =
                 Math.max(0, squaredResidualSum - residualSum * residualSum / controlCount) / (controlCount - 1);
-        return sampleVariance * ((double) treatedCount * treatedCount / controlCount + treatedCount)
-                + roundingErrorWh * roundingErrorWh;
+        return sampleVariance * ((double) treatedCount * treatedCount / controlCount + treatedCount);
     }
 }

@@ -59,6 +59,10 @@ final class HourlyReadings {
 
     /** Returns the row of the first device. */
     ResultRow computeRow(BaselineMethod method) {
+        return computePage(method).rows().getFirst();
+    }
+
+    Verifier.VerifiedPage computePage(BaselineMethod method) {
         var verifier = new Verifier(new VerificationParameters(
                 method,
                 start.toInstant(),
@@ -70,9 +74,7 @@ final class HourlyReadings {
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
                 minimumControlCount));
         var loader = new InMemoryReadings(readings);
-        return verifier.computeRows(participants, loader, verifier.sumControls(participants, loader))
-                .rows()
-                .getFirst();
+        return verifier.computeRows(participants, loader, verifier.sumControls(participants, loader));
     }
 
     private List<LocalDate> convertToDates(List<Integer> daysAgo) {

@@ -10,7 +10,10 @@ import static io.gridshed.core.verification.BaselineMethod.NYISO_5_OF_10;
 import static io.gridshed.core.verification.BaselineMethod.PJM_4_OF_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.results.ResultSummary;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.HourlyReadings.Load;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,6 +202,24 @@ class VerifierTest {
                 .addControl(limitHistory(removeReading((_, _) -> 1000, 0, 17), 0));
 
         assertThat(friday.computeRow(CONTROL_GROUP).shedWh()).isEqualTo(3 * (1000 - 400));
+    }
+
+    @Test
+    void centersTheIntervalOnTheUnroundedRowsAcrossRegions() {
+        for (int index = 0; index < 100; index++) {
+            int controlWattHours = index < 10 ? 1001 : 1000;
+            friday.addTreated(limitHistory(STANDARD, 0)).addControl(limitHistory((_, _) -> controlWattHours, 0));
+        }
+        ResultTotals region =
+                ResultSummary.summarizePage(friday.computePage(CONTROL_GROUP)).computeTotals();
+
+        ResultTotals totals = ResultTotals.sumTotals(Collections.nCopies(4, region));
+
+        // Each of the 400 rows is 1800.3 Wh before rounding.
+        assertThat(totals.shedWh()).isEqualTo(720_000);
+        assertThat(totals.roundingErrorWh()).isEqualTo(-120);
+        assertThat(totals.shedLowWh()).isEqualTo(720_000);
+        assertThat(totals.shedHighWh()).isEqualTo(720_120 + Math.round(1.96 * totals.standardErrorWh()));
     }
 
     /** The baselines are 1/6 + 1/6 + 1/6 above a whole number, which a double cannot represent. */

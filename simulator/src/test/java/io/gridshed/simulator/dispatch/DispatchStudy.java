@@ -18,8 +18,15 @@ import java.util.stream.IntStream;
 
 /** Prints the closed-loop figures of docs/dispatch.md, which gives the command line. */
 final class DispatchStudy {
-    private static final Map<String, LoopFleet> FLEETS =
-            Map.of("physical", LoopFleet.PHYSICAL, "statistical", LoopFleet.STATISTICAL, "peak", LoopFleet.PEAK_EVENT);
+    private static final Map<String, LoopFleet> FLEETS = Map.of(
+            "physical",
+            LoopFleet.PHYSICAL,
+            "statistical",
+            LoopFleet.STATISTICAL,
+            "peak",
+            LoopFleet.PEAK_EVENT,
+            "steady",
+            LoopFleet.STEADY);
 
     private DispatchStudy() {}
 

@@ -65,7 +65,7 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
         }
     }
 
-    record Outcome(Stats relativeError, Stats inertShare, long coveredCount) {
+    record Outcome(Stats relativeError, Stats roundingShare, Stats inertShare, long coveredCount) {
         static double computeStandardError(Stats values) {
             return values.sampleStandardDeviation() / Math.sqrt((double) values.count());
         }
@@ -80,11 +80,14 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
                 Integer.parseInt(arguments[3]));
         Outcome outcome = study.runTrials(Integer.parseInt(arguments[4]));
         System.out.printf(
-                "%s: bias %+.2f%% +- %.2f, standard deviation %.2f%%, covered %d of %d, inert devices earn %+.1f%% +- %.1f%n",
+                "%s: bias %+.2f%% +- %.2f, standard deviation %.2f%%, range %+.2f%% to %+.2f%%, rounding %+.2f%%, covered %d of %d, inert devices earn %+.1f%% +- %.1f%n",
                 study,
                 100 * outcome.relativeError.mean(),
                 100 * Outcome.computeStandardError(outcome.relativeError),
                 100 * outcome.relativeError.sampleStandardDeviation(),
+                100 * outcome.relativeError.min(),
+                100 * outcome.relativeError.max(),
+                100 * outcome.roundingShare.mean(),
                 outcome.coveredCount,
                 outcome.relativeError.count(),
                 100 * outcome.inertShare.mean(),
@@ -92,10 +95,13 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
     }
 
     Outcome runTrials(int seedCount) {
-        List<Trial> trials =
-                LongStream.rangeClosed(1, seedCount).mapToObj(this::runTrial).toList();
+        List<Trial> trials = LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToObj(this::runTrial)
+                .toList();
         return new Outcome(
                 summarizeTrials(trials, Trial::computeRelativeError),
+                summarizeTrials(trials, trial -> trial.totals.roundingErrorWh() / trial.trueShedWh),
                 summarizeTrials(trials, Trial::inertShare),
                 trials.stream().filter(Trial::isCovered).count());
     }
