@@ -59,7 +59,8 @@ public final class Mappers {
     /** Describes a parsing or binding error by its key path and cause, without Java class names where possible. */
     public static String describeError(JsonProcessingException error) {
         if (!(error instanceof JsonMappingException mappingError)) {
-            return error.getOriginalMessage();
+            // The parser appends a redacted source reference, which tells the user nothing.
+            return error.getOriginalMessage().replaceFirst(" \\([^(]*at \\[Source:.*", "");
         }
         String keyPath = mappingError.getPath().stream()
                 .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())

@@ -18,7 +18,7 @@ final class JsonErrors {
 
     static String describeError(JsonProcessingException error) {
         if (error instanceof JsonParseException) {
-            return "The request body is not valid JSON: " + error.getOriginalMessage();
+            return "The request body is not valid JSON: " + Mappers.describeError(error);
         }
         if (!(error instanceof MismatchedInputException mismatch)
                 || error instanceof PropertyBindingException

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,14 +49,19 @@ public final class DemoCommand implements Callable<Integer> {
         ScenarioFiles.Resolved resolved =
                 ScenarioFiles.resolveScenario(document, new ScenarioFiles.Overrides(null, deviceCount, Map.of()));
         Path outputDirectory = Files.createTempDirectory("gridshed-demo-");
-        Thread cleanupHook = new Thread(() -> deleteOutput(outputDirectory), "demo-cleanup");
-        Runtime.getRuntime().addShutdownHook(cleanupHook);
+        // Either a failure keeps the directory, or the exit deletes it, whichever comes first.
+        var isDirectoryClaimed = new AtomicBoolean();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!isDirectoryClaimed.getAndSet(true)) {
+                deleteOutput(outputDirectory);
+            }
+        }));
         int exitStatus = ExitStatus.FAILURE;
         try {
             exitStatus = runDemo(resolved, outputDirectory, output);
             return exitStatus;
         } finally {
-            if (exitStatus != ExitStatus.SUCCESS && Runtime.getRuntime().removeShutdownHook(cleanupHook)) {
+            if (exitStatus != ExitStatus.SUCCESS && !isDirectoryClaimed.getAndSet(true)) {
                 output.println("The history and the servers' logs are in " + outputDirectory);
             }
         }
