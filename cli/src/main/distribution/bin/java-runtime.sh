@@ -34,6 +34,7 @@ run_cli() {
   fi
   # shellcheck disable=SC2086 # Each variable holds several options.
   CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    --add-opens=java.base/java.lang=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
     $simulator_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }

@@ -18,6 +18,7 @@ import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.results.ResultsCommand;
 import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
+import io.gridshed.cli.simulate.SimulateCommand;
 import io.gridshed.cli.token.TokenCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             ScenarioCommand.class,
             ClusterCommand.class,
             HistoryCommand.class,
+            SimulateCommand.class,
             ServerCommand.class,
             FleetCommand.class,
             EventCommand.class,

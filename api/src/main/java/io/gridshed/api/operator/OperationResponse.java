@@ -1,7 +1,12 @@
 package io.gridshed.api.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.api.http.Problem;
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.StatusCodeProvider;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +33,19 @@ public record OperationResponse(
     public static OperationResponse createFailure(
             Outcome outcome, String requestId, String detail, List<String> refusedRegions) {
         return new OperationResponse(outcome, requestId, detail, null, null, List.of(), List.of(), refusedRegions);
+    }
+
+    /** Returns the outcome that {@code problem} reports, or nothing if it rejects the request as invalid. */
+    public static Optional<OperationResponse> fromProblem(String requestId, Problem problem) {
+        // After a 5xx status the request may have been committed, by this attempt or by an earlier one.
+        if (problem.status() < 500 && problem.outcome() == null && !problem.hasType(ProblemType.REFUSED)) {
+            return Optional.empty();
+        }
+        return Optional.of(createFailure(
+                problem.status() < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
+                requestId,
+                problem.detail(),
+                requireNonNullElse(problem.refusedRegions(), List.of())));
     }
 
     /** Servers report the other two outcomes as problems. */

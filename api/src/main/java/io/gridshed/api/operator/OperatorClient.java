@@ -1,7 +1,5 @@
 package io.gridshed.api.operator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -14,7 +12,6 @@ import io.gridshed.api.http.NodeInfo;
 import io.gridshed.api.http.NodeRoutes;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.Problem;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Route;
@@ -104,16 +101,7 @@ public final class OperatorClient implements AutoCloseable {
         try {
             return send(request.withIdempotencyKey(idempotencyKey), OperationResponse.class);
         } catch (ProblemException e) {
-            Problem problem = e.getProblem();
-            // After a 5xx status the request may have been committed, by this attempt or by an earlier one.
-            if (problem.status() < 500 && problem.outcome() == null && !problem.hasType(ProblemType.REFUSED)) {
-                throw e;
-            }
-            return OperationResponse.createFailure(
-                    problem.status() < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
-                    idempotencyKey,
-                    problem.detail(),
-                    requireNonNullElse(problem.refusedRegions(), List.of()));
+            return OperationResponse.fromProblem(idempotencyKey, e.getProblem()).orElseThrow(() -> e);
         }
     }
 

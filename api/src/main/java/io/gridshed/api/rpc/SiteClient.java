@@ -111,10 +111,15 @@ public final class SiteClient implements SiteCaller {
                 .asRuntimeException();
     }
 
+    /** Returns whether another node might answer a call that failed with {@code status}. */
+    public static boolean isRetryable(Status status) {
+        return RETRYABLE_CODES.contains(status.getCode());
+    }
+
     /** Returns the status of {@code failure}, or throws it if another node would fail alike. */
     private static Status getRetryableStatus(Throwable failure) {
         Status status = Status.fromThrowable(failure);
-        if (!RETRYABLE_CODES.contains(status.getCode())) {
+        if (!isRetryable(status)) {
             Throwables.throwIfUnchecked(failure);
             throw status.asRuntimeException();
         }

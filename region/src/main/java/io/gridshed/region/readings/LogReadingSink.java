@@ -45,7 +45,7 @@ public final class LogReadingSink implements ReadingSink {
     }
 
     /** Must be called every {@link UploadQueue#COMMIT_INTERVAL}. */
-    void startCommitInterval() {
+    public void startCommitInterval() {
         currentQueue.startCommitInterval();
         backlogQueue.startCommitInterval();
     }

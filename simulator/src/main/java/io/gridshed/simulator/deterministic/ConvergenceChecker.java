@@ -1,0 +1,132 @@
+package io.gridshed.simulator.deterministic;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.simulator.deterministic.log.LogGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Decides whether the system has converged after its faults, and whether its replicas then agree. */
+record ConvergenceChecker(
+        SimulationContext context, SimulatedCluster cluster, SimulatedOperator operator, List<SimulatedHome> homes) {
+    /** A running event has had a round within this time. */
+    private static final long MAX_ROUND_AGE_MILLIS = 30_000;
+
+    /** Returns one reason why the system has not converged, if there is any. */
+    Optional<String> findUnfinishedWork() {
+        if (!operator.getOpenRequestIds().isEmpty()) {
+            return Optional.of("request_ids=" + operator.getOpenRequestIds() + " have no final outcome");
+        }
+        return findFirst(cluster.listServers(), this::findServerWork)
+                .or(() -> cluster.getCenter().getFirst().getProgram().replica.read(this::findCenterWork))
+                .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
+                .or(() -> findFirst(homes, this::findDeviceWork));
+    }
+
+    /** Reports each site whose nodes, having applied the same log, write different snapshots into {@code directory}. */
+    void compareReplicas(Path directory) throws IOException {
+        for (String site : cluster.getConfig().getSiteNames()) {
+            Set<List<ByteString>> snapshots = new HashSet<>();
+            for (SimulatedServer<?> server : cluster.getSite(site)) {
+                Path nodeDirectory = Files.createDirectories(directory.resolve(server.host.getId()));
+                server.getProgram().getStateMachine().captureSnapshot().writeTo(nodeDirectory);
+                List<ByteString> contents = new ArrayList<>();
+                for (Path file : MoreFiles.listFiles(nodeDirectory)) {
+                    contents.add(ByteString.copyFrom(Files.readAllBytes(file)));
+                }
+                snapshots.add(contents);
+            }
+            if (snapshots.size() > 1) {
+                context.observer().reportViolation("The replicas of site=" + site + " have different states");
+            }
+        }
+    }
+
+    private Optional<String> findServerWork(SimulatedServer<?> server) {
+        return describeUnless(
+                server.logs.stream().allMatch(LogGroup::isFullyApplied),
+                "a replica of site=" + server.host.getSite() + " has not caught up");
+    }
+
+    private Optional<String> findCenterWork(CenterState state) {
+        return describeUnless(
+                state.getDirectory().getDeviceCount() == homes.size()
+                        && state.getOutbox().countItems(SimulatedCluster.REGIONS, Long.MAX_VALUE) == 0
+                        && state.getEvents().listDeliveries().isEmpty(),
+                "the center has undelivered changes");
+    }
+
+    private Optional<String> findRegionWork(String region) {
+        List<CellProgram> nodes = cluster.getCellPrograms(region);
+        RegionStateMachine state = nodes.getFirst().state;
+        long nowMillis = nodes.getFirst().control.getRegionTimeMillis();
+        long mergedSequence = cluster.getCenter()
+                .getFirst()
+                .getProgram()
+                .replica
+                .read(center -> center.getCells().getCell(region).getLocalActionSequence());
+        return describeUnless(nodes.stream().allMatch(node -> node.control.isClockValid()), "has an invalid clock")
+                .or(() -> describeUnless(mergedSequence == state.getLastAuditSequence(), "has unmerged local actions"))
+                .or(() -> describeUnless(!state.isWorkDue(nowMillis), "has not committed a renewal or an event's end"))
+                .or(() -> describeUnless(
+                        state.getEvents().stream()
+                                .filter(RegionEvent::isRunning)
+                                .allMatch(event ->
+                                        event.controllerState().getTimeMillis() > nowMillis - MAX_ROUND_AGE_MILLIS),
+                        "has a running event without a recent round"))
+                .map(reason -> "region=" + region + " " + reason);
+    }
+
+    private Optional<String> findDeviceWork(SimulatedHome home) {
+        List<RegionStateMachine> owners = SimulatedCluster.REGIONS.stream()
+                .map(region -> cluster.getCellPrograms(region).getFirst().state)
+                .filter(state -> isOwner(state.getRegistry(), home.deviceId))
+                .toList();
+        return describeUnless(owners.size() == 1, "has owner_count=" + owners.size())
+                .or(() -> describeUnless(home.isConnected(), "is not connected"))
+                .or(() -> describeUnless(home.getBufferedReadingCount() <= 1, "has unacknowledged readings"))
+                .or(() -> findShadowDifference(home, owners.getFirst()))
+                .map(reason -> "device_id=" + home.deviceId + " " + reason);
+    }
+
+    private Optional<String> findShadowDifference(SimulatedHome home, RegionStateMachine owner) {
+        int deviceIndex = owner.getRegistry().findDeviceIndex(home.deviceId);
+        DesiredState desired = owner.getShadows().getDesiredState(deviceIndex);
+        long nowMillis = context.getNowMicros() / 1000;
+        boolean isCurtailmentDue = desired.isCurtailment()
+                && desired.notBeforeMillis() <= nowMillis
+                && nowMillis < desired.expiresAtMillis();
+        return describeUnless(desired.equals(home.getAppliedState()), "has not applied its desired state")
+                .or(() -> describeUnless(
+                        home.isCurtailed() == isCurtailmentDue, "has is_curtailed=" + home.isCurtailed()))
+                .or(() -> describeUnless(
+                        owner.isOptedOutLocally(deviceIndex) == home.loadState().isOptedOut(),
+                        "has an opt-out state that its region lacks"));
+    }
+
+    private static boolean isOwner(DeviceRegistry registry, String deviceId) {
+        int deviceIndex = registry.findDeviceIndex(deviceId);
+        return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex);
+    }
+
+    private static Optional<String> describeUnless(boolean isConverged, String reason) {
+        return isConverged ? Optional.empty() : Optional.of(reason);
+    }
+
+    private static <T> Optional<String> findFirst(List<T> items, Function<T, Optional<String>> findReason) {
+        return items.stream().map(findReason).flatMap(Optional::stream).findFirst();
+    }
+}

@@ -1,0 +1,83 @@
+package io.gridshed.simulator.deterministic;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.core.region.RegionListener;
+import io.gridshed.region.gateway.coap.CoapBinding;
+import io.gridshed.region.gateway.coap.DatagramInput;
+import io.gridshed.region.gateway.coap.DatagramOutput;
+import io.gridshed.region.gateway.shard.GatewayCore;
+import io.gridshed.region.gateway.shard.GatewayDependencies;
+import io.gridshed.region.gateway.shard.GatewaySettings;
+import io.gridshed.region.gateway.shard.Worker;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Host;
+import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Runs one node's gateway core and CoAP binding in place of the UDP transport's threads. */
+final class GatewayDriver {
+    private static final long POLL_INTERVAL_MICROS = 15 * EventQueue.MILLISECOND;
+    /** After this many polls without work, the node's maintenance timer alone calls the workers. */
+    private static final int IDLE_POLL_COUNT = 5;
+
+    private final SimulatedProcess process;
+    private final List<Worker> workers = new ArrayList<>();
+    private final DatagramInput deviceInput;
+    private final DatagramInput backlogInput;
+    private int remainingPollCount;
+
+    GatewayDriver(SimulatedProcess process, GatewayDependencies dependencies, HomeNetwork homeNetwork) {
+        this.process = process;
+        GatewayCore core = GatewayCore.create(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
+        workers.addAll(core.getShards());
+        workers.addAll(core.getBacklogWorkers());
+        Host host = process.getHost();
+        DatagramOutput output = (array, length, destination, writeDeadlineNanos) -> {
+            if (host.getMonotonicNanos() - writeDeadlineNanos <= 0) {
+                homeNetwork.sendToHome(host, array, length, destination);
+            }
+        };
+        var binding =
+                new CoapBinding(core, SimulatedCluster.DEVICE_SECRET, process.getRandom(), _ -> output, _ -> output);
+        deviceInput = binding.createDeviceInput();
+        backlogInput = binding.createBacklogInput();
+        dependencies.control().getState().addListener(new RegionListener() {
+            @Override
+            public void handleShadowChange(RoaringBitmap deviceIndexes) {
+                startPolling();
+            }
+        });
+    }
+
+    void receiveDatagram(MessageKind kind, byte[] datagram, InetSocketAddress sender) {
+        (kind == MessageKind.BACKLOG_UPLOAD ? backlogInput : deviceInput).receiveDatagram(datagram, sender);
+        runWorkers();
+    }
+
+    void runWorkers() {
+        for (Worker worker : workers) {
+            while (worker.runOnce()) {
+                startPolling();
+            }
+        }
+    }
+
+    private void startPolling() {
+        if (remainingPollCount == 0) {
+            schedulePoll();
+        }
+        remainingPollCount = IDLE_POLL_COUNT;
+    }
+
+    private void schedulePoll() {
+        process.scheduleTask(process.getRandom().nextLong(2 * POLL_INTERVAL_MICROS), () -> {
+            runWorkers();
+            if (--remainingPollCount > 0) {
+                schedulePoll();
+            }
+        });
+    }
+}

@@ -1,0 +1,175 @@
+package io.gridshed.simulator.deterministic;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.DurableState;
+import io.gridshed.agent.platform.MemoryReadingBuffer;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.payload.PayloadWriter;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.LoggedCommand;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What survives a device's reboot: its appliance, meter and storage. It writes the device's part of the history. */
+abstract class HomeHardware implements DevicePlatform {
+    static final int RATED_WATTS = 4000;
+    private static final int CURTAILED_WATTS = 300;
+
+    final SimulationContext context;
+    final String deviceId;
+
+    private final int normalWatts;
+    private final MemoryReadingBuffer buffer = new MemoryReadingBuffer(SimulationParameters.READING_INTERVAL_SECONDS);
+    private final NavigableMap<Long, Reading> unacknowledgedReadings = new TreeMap<>();
+    private final List<Reading> acknowledgedReadings = new ArrayList<>();
+    private final ByteWriter commandBuffer = new ByteWriter(PayloadWriter.MAX_DESIRED_STATE_LENGTH);
+    private DurableState durableState = DurableState.FACTORY_NEW;
+    private DesiredState appliedState = DesiredState.createIdle(SequenceNumber.ZERO);
+    private @Nullable DesiredState runningCurtailment;
+    private long energyMillijoules;
+    private long meteredMillis;
+
+    /** @param startMillis the device's clock at the start of the run */
+    HomeHardware(SimulationContext context, String deviceId, long startMillis) {
+        this.context = context;
+        this.deviceId = deviceId;
+        meteredMillis = startMillis;
+        normalWatts = context.random().nextInt(RATED_WATTS / 2, RATED_WATTS);
+    }
+
+    final boolean isCurtailed() {
+        return runningCurtailment != null;
+    }
+
+    final DesiredState getAppliedState() {
+        return appliedState;
+    }
+
+    final List<Reading> getAcknowledgedReadings() {
+        return acknowledgedReadings;
+    }
+
+    final void recordRow(DeviceLogKind kind, @Nullable DesiredState state, long requestSentMicros) {
+        LoggedCommand command = state == null ? null : LoggedCommand.fromState(state, commandBuffer);
+        context.history()
+                .appendRow(
+                        HistoryTables.DEVICE_LOG,
+                        new DeviceLogRow(context.getNowMicros(), deviceId, kind, command, requestSentMicros));
+    }
+
+    @Override
+    public final void startCurtailment(long nowMillis, DesiredState state) {
+        endCurtailment(nowMillis);
+        runningCurtailment = state;
+        context.observer().countCase(Coverage.CURTAILMENT_STARTED);
+        recordRow(DeviceLogKind.CURTAILMENT_STARTED, state, 0);
+    }
+
+    @Override
+    public final void endCurtailment(long nowMillis) {
+        advanceMeter(nowMillis);
+        if (runningCurtailment != null) {
+            recordRow(DeviceLogKind.CURTAILMENT_ENDED, runningCurtailment, 0);
+            runningCurtailment = null;
+        }
+    }
+
+    @Override
+    public final long readEnergyJoules(long timeMillis) {
+        advanceMeter(timeMillis);
+        return energyMillijoules / 1000;
+    }
+
+    @Override
+    public final int readPowerWatts(long nowMillis) {
+        return isCurtailed() ? CURTAILED_WATTS : normalWatts;
+    }
+
+    @Override
+    public final DurableState loadState() {
+        return durableState;
+    }
+
+    @Override
+    public final void storeState(DurableState state) {
+        durableState = state;
+    }
+
+    @Override
+    public final void onStateApplied(long nowMillis, DesiredState state) {
+        context.observer()
+                .countCaseIf(
+                        isCurtailed()
+                                && state.eventRevision() == appliedState.eventRevision()
+                                && state.eventId().equals(appliedState.eventId())
+                                && state.expiresAtMillis() > appliedState.expiresAtMillis(),
+                        Coverage.LEASE_RENEWED);
+        appliedState = state;
+        recordRow(DeviceLogKind.APPLIED, state, 0);
+    }
+
+    @Override
+    public final long getRecordedUntilMillis() {
+        return buffer.getRecordedUntilMillis();
+    }
+
+    @Override
+    public final void appendReading(Reading reading) {
+        buffer.appendReading(reading);
+        unacknowledgedReadings.put(reading.intervalStartMillis(), reading);
+    }
+
+    @Override
+    public final int getBufferedReadingCount() {
+        return buffer.getBufferedReadingCount();
+    }
+
+    @Override
+    public final ReadingChunk peekReadings(int maxReadingCount) {
+        return buffer.peekReadings(maxReadingCount);
+    }
+
+    @Override
+    public final void removeReadings(long firstIntervalStartMillis, int readingCount) {
+        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        int intervalSeconds = SimulationParameters.READING_INTERVAL_SECONDS;
+        Collection<Reading> readings = unacknowledgedReadings
+                .subMap(firstIntervalStartMillis, firstIntervalStartMillis + 1000L * intervalSeconds * readingCount)
+                .values();
+        for (Reading reading : readings) {
+            context.observer().countCase(Coverage.READING_ACKNOWLEDGED);
+            context.history()
+                    .appendRow(
+                            HistoryTables.ACKNOWLEDGED_READINGS,
+                            new AcknowledgedReadingsRow(
+                                    context.getNowMicros(),
+                                    deviceId,
+                                    reading.intervalStartMillis() / 1000,
+                                    intervalSeconds,
+                                    1,
+                                    reading.energyWattHours()));
+        }
+        acknowledgedReadings.addAll(readings);
+        readings.clear();
+    }
+
+    private void advanceMeter(long timeMillis) {
+        checkState(timeMillis >= meteredMillis, "timeMillis=%s is before meteredMillis=%s", timeMillis, meteredMillis);
+        energyMillijoules += (timeMillis - meteredMillis) * readPowerWatts(timeMillis);
+        meteredMillis = timeMillis;
+    }
+}

@@ -1,0 +1,107 @@
+package io.gridshed.simulator.deterministic;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.region.readings.store.LoggedBatch;
+import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.RunObserver;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Keeps every logged upload, in place of the segment store. {@link ReadingBlock} deduplicates them, as in production. */
+final class MemoryReadingStore implements ReadingStore {
+    private static final String SNAPSHOT_FILE_NAME = "batches";
+
+    private final List<LoggedBatch> batches = new ArrayList<>();
+    private final RunObserver observer;
+
+    MemoryReadingStore(RunObserver observer) {
+        this.observer = observer;
+    }
+
+    @Override
+    public void add(LoggedBatch batch) {
+        checkState(
+                !batch.isCorrection() && batch.limitWattHours().isEmpty(),
+                "The batch at logIndex=%s is not a plausible upload",
+                batch.logIndex());
+        batches.add(batch);
+    }
+
+    @Override
+    public void read(ReadingBlock block) {
+        ReadingQuery query = block.getQuery();
+        var cursor = new ReadingCursor();
+        for (LoggedBatch batch : batches) {
+            ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (deviceIndex, bytes, offset, length) -> {
+                boolean isQueried = batch.logIndex() <= query.readingsIndex()
+                        && deviceIndex >= query.firstDeviceIndex()
+                        && deviceIndex < query.endDeviceIndex();
+                cursor.reset(bytes, offset, length);
+                while (isQueried && cursor.advance()) {
+                    long startMillis = cursor.getIntervalStartMillis();
+                    if (startMillis >= query.startMillis() && startMillis < query.endMillis()) {
+                        int intervalOffset =
+                                (int) ((startMillis - query.startMillis()) / 1000 / cursor.getIntervalSeconds());
+                        observer.countCaseIf(
+                                block.getFlags(deviceIndex, intervalOffset) != 0, Coverage.READING_LOGGED_AGAIN);
+                        block.addReading(
+                                deviceIndex,
+                                intervalOffset,
+                                cursor.getEnergyWattHours(),
+                                cursor.getCurtailedSeconds(),
+                                false);
+                    }
+                }
+            });
+        }
+    }
+
+    @Override
+    public void deletePartitions(Set<Long> partitions) {
+        throw new UnsupportedOperationException("No reading of a simulation reaches the end of its retention");
+    }
+
+    @Override
+    public StateMachine.Snapshot captureSnapshot() {
+        List<LoggedBatch> captured = List.copyOf(batches);
+        return directory -> {
+            ByteArrayDataOutput output = ByteStreams.newDataOutput();
+            for (LoggedBatch batch : captured) {
+                output.writeLong(batch.logIndex());
+                output.writeInt(batch.packedChunks().length);
+                output.write(batch.packedChunks());
+            }
+            Files.write(directory.resolve(SNAPSHOT_FILE_NAME), output.toByteArray());
+        };
+    }
+
+    @Override
+    public void restoreSnapshot(Path directory) throws IOException {
+        batches.clear();
+        ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE_NAME)));
+        while (input.hasRemaining()) {
+            long logIndex = input.getLong();
+            byte[] packedChunks = new byte[input.getInt()];
+            input.get(packedChunks);
+            batches.add(new LoggedBatch(logIndex, false, packedChunks, Map.of()));
+        }
+    }
+
+    @Override
+    public void close() {}
+}

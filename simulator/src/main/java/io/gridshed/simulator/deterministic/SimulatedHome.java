@@ -1,0 +1,200 @@
+package io.gridshed.simulator.deterministic;
+
+import io.gridshed.agent.AgentRuntime;
+import io.gridshed.agent.DeviceAgent;
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.FromNode;
+import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.RunObserver;
+import io.gridshed.simulator.deterministic.runtime.SeededRandom;
+import io.gridshed.simulator.fleet.runtime.DeviceClock;
+import io.gridshed.simulator.history.DeviceLogKind;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** One device that runs the production agent, with its clock, its power and its link. */
+final class SimulatedHome extends HomeHardware {
+    private static final double MAX_DRIFT = 500e-6;
+    private static final long MAX_CLOCK_ERROR_MICROS = 600 * EventQueue.SECOND;
+
+    final InetSocketAddress address;
+
+    private final SimulatedCluster cluster;
+    private final HomeNetwork network;
+    private final AgentRuntime runtime;
+    private final DeviceCredentials credentials;
+    private final DeviceClock clock;
+    private HomeNetwork.Impairment impairment = HomeNetwork.Impairment.NONE;
+    private @Nullable DeviceAgent agent;
+    private long wakeUpMicros = Long.MAX_VALUE;
+    private boolean isRecordedAsOnline = true;
+
+    SimulatedHome(
+            SimulationContext context,
+            SimulatedCluster cluster,
+            HomeNetwork network,
+            AgentRuntime runtime,
+            DeviceCredentials credentials,
+            DeviceClock clock) {
+        super(context, credentials.deviceId(), clock.toDeviceMillis(context.getNowMicros()));
+        this.cluster = cluster;
+        this.network = network;
+        this.runtime = runtime;
+        this.credentials = credentials;
+        this.clock = clock;
+        address = network.addHome(this);
+    }
+
+    /** Returns a clock that drifts, and that resembles a badly set wall clock. */
+    static DeviceClock drawClock(SeededRandom random) {
+        double millisPerMicro = (1 + random.nextDouble(-MAX_DRIFT, MAX_DRIFT)) / 1000;
+        long startMicros = EventQueue.START_MICROS + random.nextLong(-MAX_CLOCK_ERROR_MICROS, MAX_CLOCK_ERROR_MICROS);
+        return new DeviceClock(
+                EventQueue.START_MICROS - (long) (startMicros / 1000.0 / millisPerMicro), millisPerMicro);
+    }
+
+    boolean hasPower() {
+        return agent != null;
+    }
+
+    boolean isConnected() {
+        return agent != null && agent.isConnected();
+    }
+
+    HomeNetwork.Impairment getImpairment() {
+        return impairment;
+    }
+
+    /** The agent is not told. The history shows an impaired link as down, so no checker expects progress on it. */
+    void setImpairment(HomeNetwork.Impairment newImpairment) {
+        impairment = newImpairment;
+        recordLinkState();
+    }
+
+    void bootDevice() {
+        agent = new DeviceAgent(runtime, credentials, address.getPort(), this, getDeviceMillis());
+        recordLinkState();
+        scheduleWakeUp();
+    }
+
+    void cutPower() {
+        context.observer().countCaseIf(isCurtailed(), Coverage.CURTAILED_DEVICE_REBOOTED);
+        agent = null;
+        endCurtailment(getDeviceMillis());
+        recordRow(DeviceLogKind.REBOOTED, null, 0);
+        recordLinkState();
+    }
+
+    /** Opts out, or in again. */
+    void toggleOptOut() {
+        if (agent != null) {
+            boolean isOptedOut = !loadState().isOptedOut();
+            context.observer().countCaseIf(isCurtailed(), Coverage.CURTAILED_DEVICE_OPTED_OUT);
+            agent.setOptedOut(isOptedOut, getDeviceMillis());
+            recordRow(isOptedOut ? DeviceLogKind.OPTED_OUT : DeviceLogKind.OPTED_IN, null, 0);
+            scheduleWakeUp();
+        }
+    }
+
+    /** Records the command in a datagram that a node has just written, before loss and delay. */
+    void recordTransmission(String nodeId, byte[] datagram) {
+        FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
+        Command command = findCommand(message);
+        if (agent != null && command != null) {
+            long sentMillis = message instanceof FromNode.SyncResponse response
+                    ? agent.findRequestSentMillis(response)
+                    : DeviceAgent.NOT_OUTSTANDING;
+            context.observer().writeTrace(() -> nodeId + " sends to " + deviceId + ": " + command);
+            recordRow(
+                    DeviceLogKind.TRANSMITTED,
+                    command.state(),
+                    sentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(sentMillis));
+        }
+    }
+
+    void receiveDatagram(byte[] datagram) {
+        FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
+        if (agent != null && message != null) {
+            countArrival(message);
+            agent.receiveMessage(message, getDeviceMillis());
+            scheduleWakeUp();
+        }
+    }
+
+    @Override
+    public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
+        context.observer().writeTrace(() -> deviceId + " sends " + kind + " to " + node.host());
+        network.sendToNode(this, node.host(), () -> cluster.getCellProgram(node), kind, datagram.toByteArray());
+    }
+
+    private void countArrival(FromNode message) {
+        RunObserver observer = context.observer();
+        Command command = findCommand(message);
+        if (command != null) {
+            DesiredState state = command.state();
+            observer.countCaseIf(
+                    getAppliedState().sequenceNumber().isNewerThan(state.sequenceNumber()),
+                    Coverage.OUTDATED_COMMAND_ARRIVED);
+            observer.countCaseIf(
+                    state.isCurtailment() && context.getNowMicros() > command.deliverByMillis() * 1000,
+                    Coverage.CURTAILMENT_ARRIVED_AFTER_DELIVER_BY);
+        }
+        observer.countCaseIf(
+                message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Redirect,
+                Coverage.DEVICE_REDIRECTED);
+    }
+
+    private static @Nullable Command findCommand(@Nullable FromNode message) {
+        return switch (message) {
+            case FromNode.Push push -> push.command();
+            case FromNode.SyncResponse response
+            when response.reply() instanceof SyncReply.Current current -> current.command();
+            case null, default -> null;
+        };
+    }
+
+    private void scheduleWakeUp() {
+        long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
+        if (deadlineMillis == Long.MAX_VALUE) {
+            return;
+        }
+        long dueMicros = Math.max(
+                context.getNowMicros() + 1, clock.toReferenceMicros(Math.max(deadlineMillis, getDeviceMillis())));
+        if (dueMicros < wakeUpMicros) {
+            wakeUpMicros = dueMicros;
+            context.queue().scheduleTask(dueMicros - context.getNowMicros(), this::wakeUp);
+        }
+    }
+
+    private void wakeUp() {
+        if (context.getNowMicros() != wakeUpMicros) {
+            return;
+        }
+        wakeUpMicros = Long.MAX_VALUE;
+        if (agent != null) {
+            boolean wasCurtailed = isCurtailed();
+            agent.advanceTime(getDeviceMillis());
+            context.observer().countCaseIf(wasCurtailed && !isCurtailed(), Coverage.CURTAILMENT_ENDED_BY_DEVICE_CLOCK);
+            scheduleWakeUp();
+        }
+    }
+
+    private void recordLinkState() {
+        boolean isOnline = agent != null && impairment.equals(HomeNetwork.Impairment.NONE);
+        if (isOnline != isRecordedAsOnline) {
+            isRecordedAsOnline = isOnline;
+            recordRow(isOnline ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN, null, 0);
+        }
+    }
+
+    private long getDeviceMillis() {
+        return clock.toDeviceMillis(context.getNowMicros());
+    }
+}

@@ -1,0 +1,53 @@
+package io.gridshed.simulator.deterministic;
+
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.SeededRandom;
+import java.time.Duration;
+
+/**
+ * The sizes and fault rates that a seed selects. A mean gap is the mean time between two occurrences.
+ *
+ * @param faultMicros how long faults are injected and requests are started
+ * @param hasRandomRounds whether rounds add and release arbitrary devices. Safety must not depend on the planner.
+ * @param longDelayProbability the share of device datagrams that are delayed by 1 to 40 s
+ */
+record SimulationParameters(
+        int deviceCount,
+        int cellNodeCount,
+        long faultMicros,
+        int snapshotIntervalCount,
+        long serverLatencyMicros,
+        long serverFaultGapMicros,
+        long deviceFaultGapMicros,
+        long requestGapMicros,
+        Duration roundInterval,
+        long maxPlanningMicros,
+        boolean hasRandomRounds,
+        boolean probesRouters,
+        double lossProbability,
+        double duplicationProbability,
+        double longDelayProbability) {
+    static final int READING_INTERVAL_SECONDS = 60;
+
+    static SimulationParameters drawParameters(SeededRandom random) {
+        // A long run outlasts a lease. Its occurrences are rarer, to keep its cost down.
+        boolean isLong = random.drawBoolean(0.04);
+        long gapUnitMicros = (isLong ? 5 : 1) * EventQueue.SECOND;
+        return new SimulationParameters(
+                isLong ? 12 : random.nextInt(12, 41),
+                random.drawBoolean(0.1) ? 5 : 3,
+                (isLong ? 1200 : random.nextLong(100, 240)) * EventQueue.SECOND,
+                (int) random.drawLogUniform(15, 300),
+                random.drawLogUniform(200, 30 * EventQueue.MILLISECOND),
+                random.drawLogUniform(4 * gapUnitMicros, 60 * gapUnitMicros),
+                random.drawLogUniform(gapUnitMicros, 20 * gapUnitMicros),
+                random.drawLogUniform(3 * gapUnitMicros, 15 * gapUnitMicros),
+                Duration.ofSeconds(isLong ? 10 : random.nextLong(2, 11)),
+                random.drawLogUniform(20 * EventQueue.MILLISECOND, 3 * EventQueue.SECOND),
+                random.nextBoolean(),
+                random.drawBoolean(0.25),
+                random.drawRate(0.05),
+                random.drawRate(0.1),
+                random.drawRate(0.03));
+    }
+}
