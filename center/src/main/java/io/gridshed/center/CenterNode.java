@@ -10,6 +10,7 @@ import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.readings.CenterReadings;
+import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
@@ -67,9 +68,10 @@ public final class CenterNode implements AutoCloseable {
         var stateMachine = new CenterStateMachine(resultChains);
         ReplicatedLog log = logStarter.startLog(stateMachine);
         closer.register(log::close);
-        var replica = CenterReplica.create(
-                stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, settings.quoteTimeout());
+        var clock = new CenterClock(context.timeSource(), links::listContacts);
+        var replica =
+                CenterReplica.create(stateMachine, log, clock, context.config().getRegionNames());
         closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.create(context, settings, replica, links);
         Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.rehearseEvent(context, links));

@@ -22,13 +22,24 @@ public final class RegionalResultRoutes {
 
     private final Function<String, RegionResultsClient> regionClients;
 
-    private RegionalResultRoutes(Function<String, RegionResultsClient> regionClients) {
+    private final ListedHashes listedHashes;
+
+    /** The regional versions that the center has signed for. A rebuilt cell can use their numbers again. */
+    @FunctionalInterface
+    public interface ListedHashes {
+        /** Returns the manifest hash of a listed version, or an empty string. */
+        String findHash(String eventId, String region, int version);
+    }
+
+    private RegionalResultRoutes(Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
         this.regionClients = regionClients;
+        this.listedHashes = listedHashes;
     }
 
     /** @param regionClients returns a region's client, or throws if this node does not serve the region */
-    public static List<Route> createRoutes(Function<String, RegionResultsClient> regionClients) {
-        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients);
+    public static List<Route> createRoutes(
+            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
+        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes);
         return List.of(
                 Route.define("GET", VERSIONS_PATH, Role.VIEWER, "List a region's result versions of an event")
                         .respondWithJson(ResultResponses.RegionalVersions.class, routes::listVersions),
@@ -94,6 +105,7 @@ public final class RegionalResultRoutes {
                         .setPageIndex((int) request.getIntegerPathParameter("page", 0, Integer.MAX_VALUE))
                         .setView(view)
                         .setBaseVersion(baseVersion)
+                        .setExpectedHash(findListedHash(request))
                         .build());
     }
 
@@ -105,7 +117,12 @@ public final class RegionalResultRoutes {
                         .setEventId(getEventId(request))
                         .setVersion(getVersion(request))
                         .setDeviceId(deviceId)
+                        .setExpectedHash(findListedHash(request))
                         .build());
+    }
+
+    private String findListedHash(Request request) {
+        return listedHashes.findHash(getEventId(request), request.getPathParameter("region"), getVersion(request));
     }
 
     private RegionResultsClient getClient(Request request) {

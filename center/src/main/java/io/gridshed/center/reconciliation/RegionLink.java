@@ -53,8 +53,14 @@ public final class RegionLink {
     private volatile @Nullable Contact lastContact;
     private volatile boolean isCutOff;
 
-    /** An answer to a status call, and when it arrived. */
-    public record Contact(RegionStatus status, long timeMillis) {}
+    /**
+     * An answer to a status call.
+     *
+     * @param timeMillis when it arrived, by the wall clock
+     * @param sentNanos when the call started, by the monotonic clock
+     * @param receivedNanos when it arrived, by the monotonic clock
+     */
+    public record Contact(RegionStatus status, long timeMillis, long sentNanos, long receivedNanos) {}
 
     public RegionLink(String region, SiteCaller client, TimeSource timeSource, Duration callTimeout) {
         this.region = region;
@@ -77,12 +83,13 @@ public final class RegionLink {
     }
 
     public RegionStatus fetchStatus() {
+        long sentNanos = timeSource.getMonotonicNanos();
         try {
             RegionStatus status = Futures.join(call(
                     callTimeout,
                     HEDGE_DELAY,
                     stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
-            lastContact = new Contact(status, timeSource.getEpochMillis());
+            lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSource.getMonotonicNanos());
             isCutOff = false;
             return status;
         } catch (StatusRuntimeException e) {

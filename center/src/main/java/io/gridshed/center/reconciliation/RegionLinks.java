@@ -48,6 +48,13 @@ public final class RegionLinks {
         return List.copyOf(links.values());
     }
 
+    /** Returns the last answer to a status call of each region that has given one. */
+    public List<RegionLink.Contact> listContacts() {
+        return links.values().stream()
+                .flatMap(link -> link.getLastContact().stream())
+                .toList();
+    }
+
     /** @throws InvalidInputException if the cluster has no such region */
     public RegionLink getLink(String region) {
         RegionLink link = links.get(region);

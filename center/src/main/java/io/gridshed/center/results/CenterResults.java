@@ -51,7 +51,8 @@ public final class CenterResults implements AutoCloseable {
     }
 
     public List<Route> getRoutes() {
-        List<Route> routes = new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients));
+        List<Route> routes =
+                new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash));
         routes.add(
                 Route.define("GET", ResultsClient.NEWEST_VERSIONS_PATH, Role.VIEWER, "List each event's newest result")
                         .respondWithPage(ResultVersion.class, this::listNewestVersions));

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +46,30 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         return chains.listNewestVersions(afterEventId).stream().map(EventVersions::parseEntry);
     }
 
+    /** Returns the hash under which the center lists a region's version, or an empty string if it lists none. */
+    String findListedHash(String eventId, String region, int version) {
+        log.awaitBarrier();
+        return chains.getVersions(eventId).reversed().stream()
+                .map(entry -> ResultEncoding.parseManifest(
+                        SignedManifest.fromProto(entry.getManifest()), EventManifest.class))
+                .flatMap(published -> published.manifest().regions().stream())
+                .filter(reference -> reference.region().equals(region) && reference.version() == version)
+                .map(RegionReference::hash)
+                .findFirst()
+                .orElse("");
+    }
+
     /**
      * Returns a version that lists {@code regionalVersions} or newer ones, and publishes it unless it exists. A region
      * without a newer version keeps the one that it had.
      *
      * @param regionalVersions not empty
+     * @param isSuccessor tests whether its second argument continues the chain of its first, the listed version
      */
-    ResultVersion publishVersion(String eventId, List<PublishedManifest<RegionalManifest>> regionalVersions) {
+    ResultVersion publishVersion(
+            String eventId,
+            List<PublishedManifest<RegionalManifest>> regionalVersions,
+            BiPredicate<PublishedManifest<RegionalManifest>, PublishedManifest<RegionalManifest>> isSuccessor) {
         while (true) {
             EventVersionEntry previousEntry = Iterables.getLast(chains.getVersions(eventId), null);
             ResultVersion previous = previousEntry == null ? null : parseEntry(previousEntry);
@@ -63,9 +81,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
             List<PublishedManifest<RegionalManifest>> additions = regionalVersions.stream()
                     .filter(regional -> {
                         var listed = newest.get(regional.manifest().region());
-                        return listed == null
-                                || listed.manifest().version()
-                                        < regional.manifest().version();
+                        return listed == null || isSuccessor.test(listed, regional);
                     })
                     .toList();
             if (previous != null && additions.isEmpty()) {

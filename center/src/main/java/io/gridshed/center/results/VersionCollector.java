@@ -62,7 +62,7 @@ final class VersionCollector {
                                     .sorted()
                                     .collect(Collectors.joining("; ")));
         }
-        return versions.publishVersion(request.getEventId(), answers);
+        return versions.publishVersion(request.getEventId(), answers, this::isSuccessor);
     }
 
     /** Lists what the regions have published by themselves, and asks missing regions again. Not thread-safe. */
@@ -92,10 +92,27 @@ final class VersionCollector {
             boolean isDue =
                     nowMillis - pendingSinceMillis.computeIfAbsent(eventId, _ -> nowMillis) >= BATCH_DELAY_MILLIS;
             if (!additions.isEmpty() && (fillsGap || isDue || addedRegions.containsAll(eventRegions))) {
-                versions.publishVersion(eventId, additions);
+                versions.publishVersion(eventId, additions, this::isSuccessor);
                 pendingSinceMillis.remove(eventId);
             }
         });
+    }
+
+    /**
+     * A cell that was rebuilt, or restored from a backup, numbers its versions again from what it has left. Such a
+     * version must not replace {@code listed}, which was computed from assignments and readings that the cell has lost.
+     */
+    private boolean isSuccessor(
+            PublishedManifest<RegionalManifest> listed, PublishedManifest<RegionalManifest> candidate) {
+        RegionalManifest manifest = candidate.manifest();
+        int versionDifference = manifest.version() - listed.manifest().version();
+        if (versionDifference <= 1) {
+            return versionDifference == 1 && manifest.previousHash().equals(listed.hash());
+        }
+        return regionClients.apply(manifest.region()).listVersions(manifest.eventId()).stream()
+                .map(PublishedManifest::hash)
+                .collect(Collectors.toSet())
+                .containsAll(List.of(listed.hash(), candidate.hash()));
     }
 
     private List<PublishedManifest<RegionalManifest>> fetchAdditions(

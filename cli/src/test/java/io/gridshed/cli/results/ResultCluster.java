@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ final class ResultCluster implements AutoCloseable {
     final ResultsClient client;
     private final Path dataDirectory;
     private final Closer closer = Closer.create();
+    private final Map<String, Closer> closersByRegion = new HashMap<>();
 
     ResultCluster(Path dataDirectory, String... regionNames) throws IOException {
         this.dataDirectory = Files.createDirectories(dataDirectory);
@@ -114,14 +116,24 @@ final class ResultCluster implements AutoCloseable {
         closer.close();
     }
 
+    /** Replaces a region's cell with one that has no events, readings or results. */
+    SimulatedRegion rebuildRegion(SimulatedRegion region) throws IOException {
+        closersByRegion.remove(region.name).close();
+        regions.remove(region);
+        startRegion(region.name);
+        return regions.getLast();
+    }
+
     private void startRegion(String name) throws IOException {
         NodeContext context = openContext(name);
+        Closer regionCloser = closer.register(Closer.create());
+        closersByRegion.put(name, regionCloser);
         SimulatedRegion region = new SimulatedRegion(name, ResultStore.open(context));
         regions.add(region);
         RegionResults results = RegionResults.start(context, region, region, region.log, region.store);
-        closer.register(results::close);
-        closer.register(RpcServer.start(context.node(), context.secrets(), List.of(results.getService()))::close);
-        closer.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
+        regionCloser.register(results::close);
+        regionCloser.register(RpcServer.start(context.node(), context.secrets(), List.of(results.getService()))::close);
+        regionCloser.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
     }
 
     private void startCenter(List<String> regionNames) {

@@ -3,11 +3,15 @@ package io.gridshed.cli.results;
 import static io.gridshed.cli.results.SimulatedRegion.CANDIDATES;
 import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.results.ResultRequest;
+import io.gridshed.api.results.ResultResponses;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.core.results.EventManifest;
@@ -112,6 +116,50 @@ class ResultVersionsTest {
         assertThat(listChanges(2)).containsExactly("north" + DEVICE + " readings_added 500");
         assertThat(listChanges(3)).isEmpty();
         assertThat(listChanges(4)).containsExactly("north" + DEVICE + " readings_corrected -100");
+    }
+
+    @Test
+    void keepsTheListedVersionWhenARebuiltCellNumbersItsVersionsAgain() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        ResultVersion listed = cluster.client.requestVersion("E1");
+        north = cluster.rebuildRegion(north);
+        cluster.runEvent(List.of());
+
+        for (int hour = 0; hour < 3; hour++) {
+            north.addReadings(List.of(new Reading(DEVICE, hour, 1)));
+            assertThat(cluster.client.requestVersion("E1")).isEqualTo(listed);
+        }
+
+        assertThat(cluster.client.listRegionalVersions("E1", "north")).hasSize(3);
+        assertThatThrownBy(() -> readRows(listed)).hasMessageContaining("has lost the rows of event_id=E1 version=1");
+        assertThatThrownBy(() ->
+                        cluster.client.readProof(listed.regions().getFirst().manifest(), "north" + DEVICE))
+                .hasMessageContaining("has lost the rows");
+    }
+
+    @Test
+    void listsARegionalVersionThatIsSeveralAhead() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        cluster.client.requestVersion("E1");
+        for (int wattHours = 1; wattHours <= 3; wattHours++) {
+            north.addReadings(List.of(new Reading(DEVICE, 0, wattHours, Kind.CORRECTION)));
+            try (OperatorClient region = OperatorClient.connect(cluster.directory, "north")) {
+                region.send(
+                        ApiRequest.of("POST", "/v1/events/E1/results/regions/north/versions")
+                                .withJson(ResultRequest.DEFAULT),
+                        ResultResponses.RegionalVersions.class);
+            }
+        }
+
+        assertThat(cluster.client
+                        .requestVersion("E1")
+                        .regions()
+                        .getFirst()
+                        .manifest()
+                        .version())
+                .isEqualTo(4);
     }
 
     @Test

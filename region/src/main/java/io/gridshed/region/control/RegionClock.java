@@ -49,6 +49,7 @@ public final class RegionClock {
     }
 
     private final TimeSource timeSource;
+    private final int voterCount;
     private final int majorityCount;
     private final boolean isVoter;
     private final AtomicBoolean isElapsedTimeInDoubt = new AtomicBoolean();
@@ -57,6 +58,7 @@ public final class RegionClock {
     /** @param voterCount the voters of the cell, this node included if {@code isVoter} */
     public RegionClock(TimeSource timeSource, int voterCount, boolean isVoter) {
         this.timeSource = timeSource;
+        this.voterCount = voterCount;
         this.majorityCount = voterCount / 2 + 1;
         this.isVoter = isVoter;
     }
@@ -153,13 +155,27 @@ public final class RegionClock {
 
     private Verdict initializeClock(
             List<Double> validTimes, List<Double> wallTimes, long loggedTimeMillis, long nowNanos) {
-        if (validTimes.isEmpty() && wallTimes.size() < majorityCount) {
+        if (validTimes.isEmpty() && !isMedianDetermined(wallTimes)) {
             return Verdict.UNDECIDED;
         }
         double timeMillis = getUpperMedian(validTimes.isEmpty() ? wallTimes : validTimes);
         isElapsedTimeInDoubt.set(validTimes.isEmpty() && timeMillis < loggedTimeMillis - MAX_SKEW_MILLIS);
         anchor = new Anchor(nowNanos, Math.max(timeMillis, (double) loggedTimeMillis), 0, false);
         return Verdict.INITIALIZED;
+    }
+
+    /**
+     * Returns whether the wall clocks of the voters that did not answer could move the cell's median by at most the
+     * maximum skew. Otherwise one wrong clock could set region time, and a logged time cannot be taken back.
+     */
+    private boolean isMedianDetermined(List<Double> wallTimes) {
+        if (wallTimes.size() < majorityCount) {
+            return false;
+        }
+        List<Double> sorted = wallTimes.stream().sorted().toList();
+        int medianIndex = voterCount / 2;
+        int missingCount = voterCount - sorted.size();
+        return sorted.get(medianIndex) - sorted.get(medianIndex - missingCount) <= MAX_SKEW_MILLIS;
     }
 
     private static double computeSlewRate(double errorMillis) {

@@ -54,14 +54,16 @@ public final class RegionResults implements AutoCloseable {
 
     /** Returns the routes for this region's own versions, which work while the center is unreachable. */
     public List<Route> getRoutes() {
-        return RegionalResultRoutes.createRoutes(region -> {
-            String ownRegion = context.node().site();
-            if (!region.equals(ownRegion)) {
-                throw ProblemType.NOT_FOUND.createException(
-                        "This node serves region=%s, not region=%s".formatted(ownRegion, region));
-            }
-            return RegionResultsClient.connect(context, region);
-        });
+        return RegionalResultRoutes.createRoutes(
+                region -> {
+                    String ownRegion = context.node().site();
+                    if (!region.equals(ownRegion)) {
+                        throw ProblemType.NOT_FOUND.createException(
+                                "This node serves region=%s, not region=%s".formatted(ownRegion, region));
+                    }
+                    return RegionResultsClient.connect(context, region);
+                },
+                (_, _, _) -> "");
     }
 
     @Override

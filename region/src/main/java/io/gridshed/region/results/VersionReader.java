@@ -27,7 +27,7 @@ import java.util.List;
 record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry registry) {
     /** Returns the {@link ResultResponses} record of the requested view. */
     Record readPage(ReadPageRequest request) {
-        PublishedVersion version = getVersion(request.getEventId(), request.getVersion());
+        PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
         int pageIndex = request.getPageIndex();
         int pageCount = version.getManifest().pageCount();
         if (pageIndex < 0 || pageIndex >= pageCount) {
@@ -58,7 +58,7 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
     }
 
     DeviceProof createProof(ProofRequest request) {
-        PublishedVersion version = getVersion(request.getEventId(), request.getVersion());
+        PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
         int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
         int pageIndex = deviceIndex / Verifier.PAGE_SIZE;
         List<ResultRow> rows = deviceIndex == DeviceIdTable.NOT_FOUND ? List.of() : version.readRows(pageIndex);
@@ -97,6 +97,16 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
                     manifest.eventId());
         }
         return explanations;
+    }
+
+    private PublishedVersion getVersion(String eventId, int version, String expectedHash) {
+        PublishedVersion stored = getVersion(eventId, version);
+        if (!expectedHash.isEmpty() && !expectedHash.equals(stored.published().hash())) {
+            throw reportNotFound(
+                    "The region has lost the rows of event_id=%s version=%d hash=%s: its cell was rebuilt or restored"
+                            .formatted(eventId, version, expectedHash));
+        }
+        return stored;
     }
 
     private PublishedVersion getVersion(String eventId, int version) {

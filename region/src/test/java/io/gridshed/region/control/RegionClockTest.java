@@ -33,6 +33,27 @@ class RegionClockTest {
     }
 
     @Test
+    void waitsForThirdVoterWhenTwoWallClocksDisagree() {
+        nodes.getFirst().time.stepWallClock(HOUR);
+
+        exchangeSamples(nodes.subList(0, 2), 3);
+        assertThat(nodes).noneMatch(node -> node.clock.isValid(0));
+        exchangeSamples(nodes, 2);
+
+        assertAllValidNear(START_MILLIS);
+    }
+
+    @Test
+    void startsWithTwoVotersWhoseWallClocksAgree() {
+        nodes.getLast().time.stepWallClock(HOUR);
+
+        exchangeSamples(nodes.subList(0, 2), 2);
+
+        assertThat(nodes.getFirst().clock.isValid(0)).isTrue();
+        assertThat(nodes.getFirst().clock.getTimeMillis()).isCloseTo(START_MILLIS, within(10L));
+    }
+
+    @Test
     void staysInvalidWithoutMajority() {
         exchangeSamples(nodes.subList(0, 1), 3);
 
