@@ -62,7 +62,7 @@ public abstract class Appliance {
             stepEndMillis += stepMillis;
             stepIndex++;
             if (getActiveAction() != null) {
-                isOverridden = drawOverride();
+                isOverridden = drawOverride(stepIndex, curtailedStepCount);
                 curtailedStepCount++;
             }
             startStep();
@@ -108,6 +108,22 @@ public abstract class Appliance {
     /** Returns whether the resident has overridden the running curtailment. The appliance then no longer sheds. */
     public final boolean isOverridden() {
         return isOverridden;
+    }
+
+    /**
+     * Returns when the resident will override the running curtailment, or {@code untilMillis} if that is earlier. A
+     * caller that advances to that time learns of the override at once, as a real device does.
+     */
+    public final long findOverrideMillis(long untilMillis) {
+        if (getActiveAction() != null) {
+            long startMillis = stepEndMillis;
+            for (int step = 0; startMillis < untilMillis; step++, startMillis += clock.getStepMillis()) {
+                if (drawOverride(stepIndex + 1 + step, curtailedStepCount + step)) {
+                    return startMillis;
+                }
+            }
+        }
+        return untilMillis;
     }
 
     /** Returns whether a command ever crossed a comfort limit, or cost an EV a part of its departure charge. */
@@ -187,12 +203,12 @@ public abstract class Appliance {
         timeMillis = untilMillis;
     }
 
-    private boolean drawOverride() {
+    private boolean drawOverride(int drawnStepIndex, int earlierStepCount) {
         List<Double> rates = behavior.thermostatOverrideRateByHour();
         if (type != DeviceType.THERMOSTAT || rates.isEmpty()) {
             return false;
         }
-        double hourlyRate = rates.get(Math.min((int) getCurtailedHours(), rates.size() - 1));
-        return drawUniform(stepIndex, "override") >= Math.pow(1 - hourlyRate, ApplianceClock.STEP_HOURS);
+        double hourlyRate = rates.get(Math.min((int) (earlierStepCount * ApplianceClock.STEP_HOURS), rates.size() - 1));
+        return drawUniform(drawnStepIndex, "override") >= Math.pow(1 - hourlyRate, ApplianceClock.STEP_HOURS);
     }
 }

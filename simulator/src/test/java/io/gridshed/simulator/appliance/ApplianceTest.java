@@ -195,6 +195,25 @@ class ApplianceTest {
     }
 
     @Test
+    void predictsTheTimeOfEachOverride() {
+        Map<String, Object> behavior = Map.of("thermostat_override_rate_by_hour", List.of(0.1, 0.5));
+        List<Appliance> fleet = startCurtailments(
+                createStatistical(DeviceType.THERMOSTAT, ALWAYS_ACTIVE, behavior), new Action.SetpointOffset(20));
+        long untilMillis = ORIGIN_MILLIS + 2 * HOUR_MILLIS;
+
+        for (Appliance appliance : fleet) {
+            long overrideMillis = appliance.findOverrideMillis(untilMillis);
+            appliance.advanceTo(overrideMillis - 1);
+            assertThat(appliance.isOverridden()).isFalse();
+            if (overrideMillis < untilMillis) {
+                appliance.advanceTo(overrideMillis);
+                assertThat(appliance.isOverridden()).isTrue();
+            }
+        }
+        assertThat(fleet).anyMatch(Appliance::isOverridden);
+    }
+
+    @Test
     void statisticalBatteryEmptiesAfterItsDuration() {
         var settings = new DeviceTypeSettings(1.0, 0, 4, 0, 1.0);
         List<Appliance> fleet = createStatistical(

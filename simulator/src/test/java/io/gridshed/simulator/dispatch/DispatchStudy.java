@@ -52,12 +52,16 @@ final class DispatchStudy {
 
     private static void studyHold(
             LoopFleet fleet, int deviceCount, int seedCount, LongHold.Disturbance disturbance, Feedback feedback) {
+        List<LongHold> runs = IntStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToObj(seed ->
+                        LongHold.runTimeline(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed, disturbance, feedback))
+                .toList();
         var minuteErrors = new ArrayList<Double>();
         var reportErrors = new ArrayList<Double>();
         var reportScores = new ArrayList<Double>();
         for (int seed = 1; seed <= seedCount; seed++) {
-            LongHold run =
-                    LongHold.runTimeline(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed, disturbance, feedback);
+            LongHold run = runs.get(seed - 1);
             minuteErrors.addAll(run.minuteErrors());
             reportErrors.addAll(run.reportErrors());
             reportScores.addAll(run.reportScores());

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.dispatch;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.RoundPlanner;
@@ -23,13 +24,15 @@ import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One region in simulated time: the real state machine and planner, and appliances behind a lossy link. A command
- * arrives in the next one-second tick unless it is lost, and each device reports once per keepalive interval.
+ * arrives in the next one-second tick unless it is lost, and each device reports once per keepalive interval and when its resident overrides.
  */
 final class LoopRegion {
     static final String PROGRAM = "residential";
@@ -52,6 +55,7 @@ final class LoopRegion {
     private final int firstDeviceNumber;
     private final RoaringBitmap commandedDevices = new RoaringBitmap();
     private final LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
+    private final Map<Long, RoaringBitmap> overridingDevicesBySecond = new HashMap<>();
     private DeviceObservations observations = new DeviceObservations();
     private RoaringBitmap undeliveredDevices = new RoaringBitmap();
     private long nowMillis;
@@ -109,6 +113,7 @@ final class LoopRegion {
         ApplianceModel model = fleet.createModel(seed, originMillis);
         nowMillis = originMillis;
         commandedDevices.clear();
+        overridingDevicesBySecond.clear();
         for (int deviceIndex = 0; deviceIndex < devices.size(); deviceIndex++) {
             LoopDevice device = devices.get(deviceIndex);
             device.advanceTo(Math.min(originMillis, state.getLoggedTimeMillis()));
@@ -136,6 +141,7 @@ final class LoopRegion {
         nowMillis += 1000;
         RoaringBitmap pushed = undeliveredDevices;
         undeliveredDevices = new RoaringBitmap();
+        pushed.or(requireNonNullElseGet(overridingDevicesBySecond.remove(nowMillis / 1000), RoaringBitmap::new));
         pushed.forEach((int deviceIndex) -> synchronizeDevice(deviceIndex));
         // Device indexes say nothing about load, so a contiguous block is as good as a random phase, and faster.
         int blockSize = Math.ceilDiv(devices.size(), KEEPALIVE_SECONDS);
@@ -187,6 +193,13 @@ final class LoopRegion {
         }
         if (state.getShadows().getIndex(deviceIndex) > device.appliedIndex) {
             device.applyState(state.getShadows().getDesiredState(deviceIndex), nowMillis);
+        }
+        long horizonMillis = nowMillis + KEEPALIVE_SECONDS * 1000L;
+        long overrideMillis = device.appliance.findOverrideMillis(horizonMillis);
+        if (overrideMillis < horizonMillis) {
+            overridingDevicesBySecond
+                    .computeIfAbsent(Math.ceilDiv(overrideMillis, 1000), _ -> new RoaringBitmap())
+                    .add(deviceIndex);
         }
         boolean isBattery = state.getRegistry().getDeviceType(deviceIndex) == DeviceType.BATTERY;
         int powerWatts = feedback.getReportedWatts(

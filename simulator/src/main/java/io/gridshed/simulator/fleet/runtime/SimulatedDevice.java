@@ -218,7 +218,8 @@ final class SimulatedDevice extends DeviceHardware {
             if (meter.getAppliance().isOverridden()) {
                 optOut(context.overrideMicros());
             }
-            deadlineTick = context.loop().getNowMillis() + MAX_TRUTH_STEP_MILLIS;
+            deadlineTick =
+                    meter.getAppliance().findOverrideMillis(context.loop().getNowMillis() + MAX_TRUTH_STEP_MILLIS);
         }
         long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
         if (deadlineMillis != Long.MAX_VALUE) {
