@@ -12,17 +12,26 @@ final class ExpiryChecker extends PromiseChecker {
     private static final long MAX_LEASE_MICROS = 15 * 60 * RunFacts.MICROS_PER_SECOND;
 
     private final long[] reportedExpiryMicros;
+    /** When each device last applied a curtailment. One that has already expired ends the running one at that time. */
+    private final long[] appliedMicros;
 
     ExpiryChecker(RunFacts facts) {
         super(Promise.P5, facts);
         reportedExpiryMicros = new long[facts.devices.getCount()];
+        appliedMicros = new long[facts.devices.getCount()];
     }
 
     @Override
     void checkDeviceRow(int device, DeviceLogRow row) {
         LoggedCommand command = row.command();
         if (facts.deviceStates.isCurtailing[device] || row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
-            checkUnexpired(device, row.timeMicros());
+            checkUnexpired(
+                    device,
+                    row.timeMicros(),
+                    row.kind() == DeviceLogKind.CURTAILMENT_ENDED ? appliedMicros[device] : 0);
+        }
+        if (row.kind() == DeviceLogKind.APPLIED && command != null && command.isCurtailment()) {
+            appliedMicros[device] = row.timeMicros();
         }
         if (row.kind() == DeviceLogKind.TRANSMITTED && command != null && command.isCurtailment()) {
             EventFacts event = facts.findEvent(command.eventId());
@@ -40,18 +49,18 @@ final class ExpiryChecker extends PromiseChecker {
     void finishCheck() {
         for (int device = 0; device < reportedExpiryMicros.length; device++) {
             if (facts.deviceStates.isCurtailing[device]) {
-                checkUnexpired(device, facts.endMicros);
+                checkUnexpired(device, facts.endMicros, 0);
             }
         }
     }
 
-    private void checkUnexpired(int device, long nowMicros) {
+    private void checkUnexpired(int device, long nowMicros, long earliestEndMicros) {
         long expiresAtMicros = facts.deviceStates.expiresAtMicros[device];
         // A curtailment without any command has no expiry; the scope check reports it.
         if (expiresAtMicros == reportedExpiryMicros[device]) {
             return;
         }
-        boolean isUnexpired = nowMicros <= expiresAtMicros + facts.simulatorLagMicros;
+        boolean isUnexpired = nowMicros <= Math.max(expiresAtMicros, earliestEndMicros) + facts.simulatorLagMicros;
         if (!isUnexpired) {
             reportedExpiryMicros[device] = expiresAtMicros;
         }

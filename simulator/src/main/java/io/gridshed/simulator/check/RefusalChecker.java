@@ -37,8 +37,9 @@ final class RefusalChecker extends PromiseChecker {
             if (attempt.outcome() == OperatorRecord.Outcome.REFUSED) {
                 require(
                         facts.attemptsByRequestId.get(attempt.requestId()).stream()
-                                .noneMatch(other ->
-                                        RunFacts.isCommitted(other) && other.receivedMicros() > attempt.sentMicros()),
+                                .noneMatch(other -> RunFacts.isCommitted(other)
+                                        && other.receivedMicros() > attempt.sentMicros()
+                                        && !RunFacts.isOvertakenAmend(other, attempt)),
                         () -> "request_id=" + attempt.requestId() + " took effect although it was refused");
             } else if (attempt.action().equals(OperatorRecord.SUBMIT_EVENT) && RunFacts.isCommitted(attempt)) {
                 facts.faults.getSites().forEach(region -> checkSubmit(attempt, region));

@@ -76,7 +76,8 @@ final class RequestDurabilityChecker extends PromiseChecker {
         for (OperatorRecord replay : facts.attemptsByRequestId.get(attempt.requestId())) {
             if (replay.sentMicros() > attempt.receivedMicros()) {
                 require(
-                        replay.outcome() != OperatorRecord.Outcome.REFUSED,
+                        replay.outcome() != OperatorRecord.Outcome.REFUSED
+                                || RunFacts.isOvertakenAmend(attempt, replay),
                         () -> "the replay at sent_us=" + replay.sentMicros() + " was refused after "
                                 + describeAttempt(attempt));
             }

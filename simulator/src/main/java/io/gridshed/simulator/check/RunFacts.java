@@ -84,6 +84,18 @@ final class RunFacts {
                 || attempt.outcome() == OperatorRecord.Outcome.PENDING;
     }
 
+    /**
+     * Returns whether {@code pending} is an amend that was in effect nowhere, and {@code refusal} names the regions in which
+     * its event ended first. That is the only committed request that may later be refused.
+     */
+    static boolean isOvertakenAmend(OperatorRecord pending, OperatorRecord refusal) {
+        return pending.action().equals(OperatorRecord.AMEND_EVENT)
+                && pending.outcome() == OperatorRecord.Outcome.PENDING
+                && pending.effectiveRegions().isEmpty()
+                && !refusal.refusedRegions().isEmpty()
+                && pending.sentMicros() < refusal.receivedMicros();
+    }
+
     /** A pending response is an acknowledgement for the regions that it names as effective. */
     static boolean isEffectiveIn(OperatorRecord attempt, String region) {
         return isCommitted(attempt) && attempt.effectiveRegions().contains(region);

@@ -73,6 +73,30 @@ class ControlPromisesTest {
         }
 
         @Test
+        void acceptsPendingAmendThatReachedNoRegionBeforeTheEnd() {
+            createCurtailedHistory(100)
+                    .amendEvent(20, "first", Outcome.PENDING, 2)
+                    .refuseAmendInAllRegions(30, "first")
+                    .assertKeeps(Promise.P3);
+        }
+
+        @Test
+        void detectsPendingAmendThatTheCenterDecidedAgain() {
+            createCurtailedHistory(100)
+                    .amendEvent(20, "first", Outcome.PENDING, 2)
+                    .amendEvent(30, "first", Outcome.REFUSED, 0)
+                    .assertViolates("was refused after", Promise.P3);
+        }
+
+        @Test
+        void detectsAcknowledgedAmendThatRegionsLaterRefuse() {
+            createCurtailedHistory(100)
+                    .amendEvent(20, "first", Outcome.ACKNOWLEDGED, 2)
+                    .refuseAmendInAllRegions(30, "first")
+                    .assertViolates("was refused after", Promise.P3);
+        }
+
+        @Test
         void detectsAcknowledgedEventThatNeverRan() {
             new HistoryBuilder(100).submitEvent(10).assertViolates("no round and no command", Promise.P3);
         }

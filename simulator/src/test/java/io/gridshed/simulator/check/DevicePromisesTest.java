@@ -206,6 +206,22 @@ class DevicePromisesTest {
         }
 
         @Test
+        void acceptsExpiredCommandThatEndsTheCurtailmentAtOnce() {
+            createCurtailedHistory(1000)
+                    .deliverCommand(100, "n1", createCurtailment(11, 99))
+                    .addRow(100, "n1", CURTAILMENT_ENDED)
+                    .assertKeeps(Promise.P5);
+        }
+
+        @Test
+        void detectsCurtailmentThatOutlastsAnExpiredCommand() {
+            createCurtailedHistory(1000)
+                    .deliverCommand(100, "n1", createCurtailment(11, 99))
+                    .addRow(100.5, "n1", CURTAILMENT_ENDED)
+                    .assertViolates("after expires_at_us", Promise.P5);
+        }
+
+        @Test
         void detectsRampThatExtendsTheCurtailment() {
             createCurtailedHistory(1000)
                     .deliverCommand(600, "n1", createRelease(11))

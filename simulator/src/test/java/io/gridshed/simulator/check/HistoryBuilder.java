@@ -113,6 +113,11 @@ final class HistoryBuilder {
                 requestId, OperatorRecord.AMEND_EVENT, seconds, outcome, effective, List.of(), null, revision);
     }
 
+    HistoryBuilder refuseAmendInAllRegions(double seconds, String requestId) {
+        return addAttempt(
+                requestId, OperatorRecord.AMEND_EVENT, seconds, Outcome.REFUSED, List.of(), ALL_REGIONS, null, 0);
+    }
+
     HistoryBuilder cancelEvent(double seconds, List<String> effective) {
         Outcome outcome = effective.equals(ALL_REGIONS) ? Outcome.ACKNOWLEDGED : Outcome.PENDING;
         return addAttempt("cancel", OperatorRecord.CANCEL_EVENT, seconds, outcome, effective, List.of(), null, 2);
