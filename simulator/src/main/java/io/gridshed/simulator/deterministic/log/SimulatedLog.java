@@ -60,6 +60,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private final List<BarrierWait> barrierWaits = new ArrayList<>();
     private TermIndex applied = TermIndex.valueOf(0, 0);
     private long capturedIndex;
+    private boolean hasBounds;
     private boolean isApplyScheduled;
     private boolean isLeadershipReported;
 
@@ -142,7 +143,7 @@ public final class SimulatedLog implements ReplicatedLog {
         if (readiness.isDone()) {
             return;
         }
-        if (consensus.getLeaderId() != null) {
+        if (hasBounds && consensus.getLeaderId() != null) {
             process.scheduleTask(STATUS_TIMEOUT_MICROS, this::applyRestartRule);
             return;
         }
@@ -151,9 +152,10 @@ public final class SimulatedLog implements ReplicatedLog {
         askPeers(SimulatedLog::describeReplica, status -> statuses.put(status.getNodeId(), status));
         process.scheduleTask(STATUS_TIMEOUT_MICROS, () -> {
             if (RestartRule.evaluate(nodeId, statuses, haveOldElectionsEnded) instanceof RestartRule.Bounds bounds) {
-                boolean wasOpen = consensus.voteFilter.isOpen();
+
                 consensus.voteFilter.updateBounds(bounds);
-                if (!wasOpen) {
+                if (!hasBounds) {
+                    hasBounds = true;
                     catchUp();
                 }
             }

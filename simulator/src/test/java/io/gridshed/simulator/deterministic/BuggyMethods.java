@@ -1,0 +1,62 @@
+package io.gridshed.simulator.deterministic;
+
+import io.gridshed.agent.platform.DurableState;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The faulty logic that the methods rewritten for an {@link InjectedBug} call. */
+public final class BuggyMethods {
+    private BuggyMethods() {}
+
+    public static Optional<?> findNothing() {
+        return Optional.empty();
+    }
+
+    public static CompletableFuture<?> completeAtOnce() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    public static CompletableFuture<?> assumeCapacity() {
+        return CompletableFuture.completedFuture(
+                CapacityQuote.newBuilder().setCapacityWatts(1e5).build());
+    }
+
+    public static DurableState dropSequenceNumber(DurableState state) {
+        return new DurableState(SequenceNumber.ZERO, state.hasEnded(), state.isOptedOut(), state.optOutCounter());
+    }
+
+    public static void addEveryCopy(ReadingBlock block, int deviceIndex, int intervalOffset, int wattHours) {
+        block.addCorrection(
+                deviceIndex, intervalOffset, block.getEnergyWattHours(deviceIndex, intervalOffset) + wattHours);
+    }
+
+    public static boolean isNewRevision(RegionEvent event) {
+        return event.isRunning()
+                && (event.rounds().isEmpty()
+                        || event.rounds().getLast().eventRevision()
+                                != event.getSpec().getRevision());
+    }
+
+    /** Emits a call of the method {@code name} of this class, whose arguments are on the stack. */
+    static CodeBuilder emitCall(CodeBuilder code, String name) {
+        Method method = Arrays.stream(BuggyMethods.class.getMethods())
+                .filter(candidate -> candidate.getName().equals(name))
+                .findFirst()
+                .orElseThrow();
+        return code.invokestatic(
+                ClassDesc.of(BuggyMethods.class.getName()),
+                name,
+                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .describeConstable()
+                        .orElseThrow());
+    }
+}
