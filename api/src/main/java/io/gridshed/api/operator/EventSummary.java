@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What operators have asked of an event.
  *
- * @param hardEnd the end plus the restore window; no device is curtailed after it
+ * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. No device is curtailed after it,
+ *     except in a region where this revision is pending.
  * @param sharesMw each region's part of the target
  */
 public record EventSummary(

@@ -112,6 +112,14 @@ class HttpServerTest {
         assertThat(problem.detail()).contains(expectedDetail).doesNotContain("io.gridshed", "java.");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"scripts/absent.js", "scripts/pages", "styles/..%2Findex.html", "scripts/..%2F..%2Flogback.xml"})
+    void servesOnlyTheConsolesOwnFiles(String path) {
+        assertThat(captureProblem(ApiRequest.of("GET", "/console/" + path)).status())
+                .isIn(400, 404);
+    }
+
     @Test
     void refusesAnOversizedBody() {
         assertThat(captureProblem(createPost(" ".repeat((int) Route.MAX_JSON_BODY_BYTES + 1)))

@@ -144,6 +144,56 @@ class OperatorEndToEndTest {
         assertThat(cluster.runCli("device show bulk-0").exitStatus()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "device_id;region;device_type;rated_kw;home_id\nv1;north;battery;2,5;hv\nv2;south;thermostat;1;\n",
+                "device_id\tregion\tdevice_type\trated_kw\thome_id\nv1\tnorth\tbattery\t2.5\thv\nv2\tsouth\tthermostat\t1\t",
+                "DEVICE_ID,Region,Device Type,Rated_kW,Home ID\nv1,north,battery,2.5,hv\nv2,south,thermostat,1,\n",
+                "\uFEFF" + HEADER + "v1,north,battery,2.5,hv\r\nv2,south,thermostat,1,\r\n",
+                "\n" + HEADER + "\nv1,north,battery,2.5,hv\n,,,,\nv2,south,thermostat,1,\n\n",
+                "Enrolled devices, July\n\n" + HEADER + "v1,north,battery,2.5,hv\nv2,south,thermostat,1,\n"
+            })
+    void importsAVariantOfAFileAsTheSameDevices(String variant) throws IOException {
+        importFile(HEADER + "v1,north,battery,2.5,hv\nv2,south,thermostat,1,\n");
+
+        JsonNode report = importFile(variant).parseJson();
+
+        assertThat(Stream.of("new_count", "updated_count", "unchanged_count")
+                        .map(key -> report.get(key).asInt()))
+                .containsExactly(0, 0, 2);
+    }
+
+    @Test
+    void refusesOversizedRequestsWithoutAChange() throws Exception {
+        String token = "Authorization: Bearer " + cluster.directory.getSecrets().readAdministratorToken();
+        String row = "o1,north,battery,5,\n";
+        Path event = Files.writeString(
+                workDirectory.resolve("oversized.json"),
+                "{\"event_id\": \"oversized\", \"target_mw\": 1, \"duration_s\": 60, \"confirm\": true}"
+                        + " ".repeat(5 << 20));
+
+        assertThat(cluster.runCurl("/v1/events", "-H", token, "--data-binary", "@" + event)
+                        .exitStatus())
+                .isEqualTo(413);
+        assertThat(cluster.runCurl(
+                                "/v1/devices",
+                                "-H",
+                                token,
+                                "-H",
+                                "Content-Length: 5000000000",
+                                "--data-binary",
+                                HEADER + row)
+                        .exitStatus())
+                .isEqualTo(413);
+        assertThat(importFile(HEADER + row + "x".repeat(3 << 20) + ",north,battery,5,\n")
+                        .err())
+                .contains("a line is longer than");
+
+        assertThat(cluster.runCli("event list").out()).doesNotContain("oversized");
+        assertThat(cluster.runCli("device show o1").exitStatus()).isEqualTo(2);
+    }
+
     @Test
     void updatesDevicesAndKeepsTheColumnsThatAFileLacks() throws IOException {
         importFile(HEADER + "u1,north,thermostat,1.5,home-u\nu2,south,battery,5,\n");

@@ -1,0 +1,125 @@
+/** @file The text forms of numbers and names. An unknown value is a dash, never zero. */
+
+export const UNKNOWN = "–";
+
+/** @type {Map<number, Intl.NumberFormat>} */
+const numberFormats = new Map();
+
+/**
+ * @param {number | undefined} value
+ * @param {number} [fractionDigitCount]
+ */
+export function formatNumber(value, fractionDigitCount = 0) {
+  const format =
+    numberFormats.get(fractionDigitCount) ??
+    new Intl.NumberFormat("en-US", {
+      minimumFractionDigits: fractionDigitCount,
+      maximumFractionDigits: fractionDigitCount,
+      signDisplay: "negative",
+    });
+  numberFormats.set(fractionDigitCount, format);
+  return value === undefined ? UNKNOWN : format.format(value).replace("-", "−");
+}
+
+/**
+ * Formats a power or an energy with one to three decimals, so that `scale` gets about four significant digits.
+ *
+ * @param {number | undefined} value
+ * @param {number} [scale] a related value, so that a column has one precision
+ */
+export function formatQuantity(value, scale = value ?? 0) {
+  return formatNumber(value, Math.abs(scale) >= 100 ? 1 : Math.abs(scale) >= 10 ? 2 : 3);
+}
+
+/**
+ * Formats a target without rounding it.
+ *
+ * @param {number} megawatts
+ */
+export function formatTarget(megawatts) {
+  return `${megawatts.toLocaleString("en-US", { maximumFractionDigits: 6 })} MW`;
+}
+
+/**
+ * @param {number} wattHours
+ * @param {boolean} [hasSign] whether a positive value gets a plus sign
+ */
+export function formatKilowattHours(wattHours, hasSign = false) {
+  return (hasSign && wattHours > 0 ? "+" : "") + formatNumber(wattHours / 1000, 3);
+}
+
+/**
+ * @param {number | undefined} part
+ * @param {number | undefined} whole
+ */
+export function formatPercent(part, whole) {
+  if (part === undefined || !whole) {
+    return UNKNOWN;
+  }
+  // Rounded down, so that 100% means all.
+  return `${formatNumber(Math.floor((1000 * part) / whole) / 10, 1)}%`;
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} millis */
+export function formatDuration(millis) {
+  const seconds = Math.max(0, Math.round(millis / 1000));
+  const minutes = Math.round(seconds / 60);
+  if (seconds < 120) {
+    return `${seconds} s`;
+  }
+  if (minutes < 60) {
+    return `${minutes} min`;
+  }
+  return `${Math.floor(minutes / 60)} h${minutes % 60 === 0 ? "" : ` ${minutes % 60} min`}`;
+}
+
+/**
+ * Turns a snake_case constant of the API into a label.
+ *
+ * @param {string} name
+ */
+export function formatConstant(name) {
+  const words = name.replaceAll("_", " ").replace(/^ev /, "EV ");
+  return words.charAt(0).toUpperCase() + words.slice(1);
+}
+
+/** @param {Api.Scope} scope */
+export function formatScope(scope) {
+  const parts = [
+    formatNames("region", scope.regions),
+    formatNames("substation", scope.substations),
+    formatNames("feeder", scope.feeders),
+    formatNames("type", scope.device_types?.map(formatConstant)),
+  ];
+  return parts.filter(Boolean).join(" · ") || "Whole fleet";
+}
+
+/**
+ * Lists the first few names. Returns the empty string if there are none.
+ *
+ * @param {string} noun
+ * @param {string[] | undefined} names
+ * @param {number} [totalCount] if `names` is itself truncated
+ */
+export function formatNames(noun, names = [], totalCount = names.length) {
+  const shown = names.slice(0, 4);
+  const rest = totalCount > shown.length ? ` and ${formatNumber(totalCount - shown.length)} more` : "";
+  return totalCount === 0 ? "" : `${formatConstant(noun)}${totalCount === 1 ? "" : "s"} ${shown.join(", ")}${rest}`;
+}
+
+/**
+ * @template T
+ * @param {T[]} items
+ * @param {(item: T) => number | undefined} getValue an absent value counts as zero
+ */
+export function sumValues(items, getValue) {
+  return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+}

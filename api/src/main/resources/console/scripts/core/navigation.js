@@ -1,0 +1,30 @@
+/** @file Page addresses, which have the form `#page?name=value`. */
+
+/**
+ * @param {string} pageName
+ * @param {Record<string, string | number>} [parameters]
+ */
+export function createAddress(pageName, parameters = {}) {
+  const query = new URLSearchParams(Object.entries(parameters).map(([name, value]) => [name, String(value)]));
+  return `#${pageName}${query.size > 0 ? `?${query}` : ""}`;
+}
+
+/** @param {string} address */
+export function parseAddress(address) {
+  const [pageName, ...query] = address.slice(1).split("?");
+  return { pageName: pageName || "overview", parameters: new URLSearchParams(query.join("?")) };
+}
+
+/**
+ * Saves `text` as a file. A link to the API cannot, because it would lack the token.
+ *
+ * @param {string} fileName
+ * @param {string} text
+ */
+export function downloadFile(fileName, text) {
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

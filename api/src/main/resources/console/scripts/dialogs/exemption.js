@@ -1,0 +1,87 @@
+/** @file Adds and removes exemptions and opt-outs. */
+
+import { encodePath } from "../core/api.js";
+import { html } from "../core/dom.js";
+import { formatConstant } from "../core/format.js";
+import { renderProperties } from "../views/components.js";
+import { renderField, renderSelect } from "../views/forms.js";
+import { openChangeDialog, openFormDialog } from "./dialog.js";
+
+/** @import { Context } from "../core/context.js" */
+
+/**
+ * @param {Context} context
+ * @param {{ deviceId?: string, homeId?: string, region?: string }} [subject] fills the form
+ */
+export function openExemptionDialog(context, { deviceId, homeId, region } = {}) {
+  const timeZone = region ? context.getTimeZone(region) : context.timeZone;
+  openFormDialog(
+    "Exempt from curtailment",
+    "Review",
+    () => [
+      renderField("Device IDs", { name: "devices", value: deviceId }, "Separated by commas."),
+      renderField("Home IDs", { name: "homes", value: homeId }, "Every device of these homes."),
+      renderSelect("Kind", "kind", [
+        ["exemption", "Exemption (the utility's decision)"],
+        ["opt_out", "Opt-out (the customer's choice)"],
+      ]),
+      renderField("Reason", { name: "reason", required: true }),
+      renderField(`Until (${timeZone.id})`, { type: "datetime-local", name: "until" }, "Blank: no end."),
+    ],
+    (values) => {
+      const until = values.getText("until");
+      /** @param {string} name @param {string | undefined} initialId may itself contain a comma */
+      const getIds = (name, initialId) =>
+        initialId && values.getText(name) === initialId ? [initialId] : values.getList(name);
+      /** @type {Api.ExemptionRequest} */
+      const request = {
+        kind: values.getText("kind") === "opt_out" ? "opt_out" : "exemption",
+        device_ids: getIds("devices", deviceId),
+        home_ids: getIds("homes", homeId),
+        reason: values.getText("reason"),
+        until: until && timeZone.parseLocal(until),
+      };
+      if (!request.device_ids?.length && !request.home_ids?.length) {
+        throw new Error("Give at least one device ID or home ID.");
+      }
+      openChangeDialog(context, {
+        title: "Exempt from curtailment?",
+        renderDetails: () => [
+          html.p("A device that is curtailed now is released at once."),
+          renderProperties([
+            ["Kind", formatConstant(request.kind ?? "")],
+            ["Devices", request.device_ids?.join(", ")],
+            ["Homes", request.home_ids?.join(", ")],
+            ["Reason", request.reason],
+            ["Until", request.until ? timeZone.formatDateTime(request.until) : "No end"],
+          ]),
+        ],
+        confirmLabel: "Exempt",
+        subject: "Exemption",
+        isStop: true,
+        sendRequest: (key) => context.api.sendChange("POST", "v1/exemptions", request, key),
+      });
+    },
+  );
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.Exemption} exemption
+ */
+export function openRemovalDialog(context, exemption) {
+  const path = encodePath`v1/exemptions/${exemption.exemption_id}`;
+  openChangeDialog(context, {
+    title: `Remove ${exemption.exemption_id}?`,
+    renderDetails: () => [
+      html.p("Its devices can then be curtailed again, also by an event that is running now."),
+      renderProperties([
+        ["Kind", formatConstant(exemption.kind)],
+        ["Reason", exemption.reason],
+      ]),
+    ],
+    confirmLabel: "Remove",
+    subject: `Removal of ${exemption.exemption_id}`,
+    sendRequest: (key) => context.api.sendChange("DELETE", path, undefined, key),
+  });
+}

@@ -1,0 +1,111 @@
+/** @file Polls the regions' health and the unfinished events, whichever page is open. */
+
+import { encodePath } from "../core/api.js";
+import { LIVE_INTERVAL_MILLIS, Resource } from "../core/resource.js";
+import { RoundHistory } from "./round-history.js";
+
+/** @import { ApiClient } from "../core/api.js" */
+
+/** @typedef {{ status: Api.EventStatus, history: RoundHistory }} LiveEvent */
+
+/** An event stays on the overview this long after it finishes, so that the operator sees its devices return. */
+const FINISHED_EVENT_DELAY_MILLIS = 180_000;
+
+export class Monitor {
+  #api;
+  #onChange;
+  /** @type {Map<string, { resource: Resource<LiveEvent>, listedMillis: number }>} */
+  #events = new Map();
+  /** @type {Api.ClusterHealth | undefined} */
+  #previousHealth;
+
+  /**
+   * @param {ApiClient} api
+   * @param {() => void} onChange
+   */
+  constructor(api, onChange) {
+    this.#api = api;
+    this.#onChange = onChange;
+    /** @type {Resource<Api.ClusterHealth>} */
+    this.health = new Resource((previous) => this.#fetchHealth(previous), LIVE_INTERVAL_MILLIS, onChange);
+    /** @type {Resource<Api.EventSummary[]>} */
+    this.unfinishedEvents = new Resource(() => this.#fetchUnfinishedEvents(), LIVE_INTERVAL_MILLIS, onChange);
+  }
+
+  /** @param {boolean} isForced */
+  refreshState(isForced) {
+    this.health.refreshValue(isForced);
+    this.unfinishedEvents.refreshValue(isForced);
+    for (const [eventId, { resource, listedMillis }] of this.#events) {
+      if (!this.isStale() && Date.now() - listedMillis > FINISHED_EVENT_DELAY_MILLIS) {
+        this.#events.delete(eventId);
+      } else {
+        resource.refreshValue(isForced);
+      }
+    }
+  }
+
+  isStale() {
+    return this.health.isStale() || this.unfinishedEvents.isStale();
+  }
+
+  /** Returns the events that are running, are pending in a region, or have just finished. */
+  listLiveEvents() {
+    return [...this.#events.values()].map(({ resource }) => resource);
+  }
+
+  /**
+   * Returns the polled resource of a live event, or else a new one that the caller must refresh.
+   *
+   * @param {string} eventId
+   * @returns {Resource<LiveEvent>}
+   */
+  getEvent(eventId) {
+    /** @param {LiveEvent | undefined} previous */
+    const fetchEvent = async (previous) => {
+      const history = previous?.history ?? new RoundHistory();
+      /** @type {Api.EventStatus} */
+      const status = await this.#api.readJson(encodePath`v1/events/${eventId}?after_round=${history.afterRound}`);
+      history.mergeRounds(status.regions);
+      return { status, history };
+    };
+    return this.#events.get(eventId)?.resource ?? new Resource(fetchEvent, LIVE_INTERVAL_MILLIS, this.#onChange);
+  }
+
+  /**
+   * Returns whether the region has had undelivered work in two successive polls. A normal delivery is shorter.
+   *
+   * @param {Api.ClusterHealthRegion} region
+   */
+  isBehind(region) {
+    const previous = this.#previousHealth?.regions.find((candidate) => candidate.region === region.region);
+    return [region, previous].every(
+      (health) => health && health.pending_change_count + health.pending_event_ids.length > 0,
+    );
+  }
+
+  /** @param {Api.ClusterHealth | undefined} previous */
+  async #fetchHealth(previous) {
+    /** @type {Api.ClusterHealth} */
+    const health = await this.#api.readJson("v1/regions");
+    this.#previousHealth = previous;
+    this.#watchEvents(health.regions.flatMap((region) => region.pending_event_ids));
+    return health;
+  }
+
+  async #fetchUnfinishedEvents() {
+    /** @type {Api.EventSummaryPage} */
+    const page = await this.#api.readJson("v1/events?unfinished_only=true&limit=1000");
+    this.#watchEvents(page.items.filter((event) => event.state !== "scheduled").map((event) => event.event_id));
+    return page.items;
+  }
+
+  /** @param {string[]} eventIds */
+  #watchEvents(eventIds) {
+    for (const eventId of eventIds) {
+      const resource = this.getEvent(eventId);
+      this.#events.set(eventId, { resource, listedMillis: Date.now() });
+      resource.refreshValue();
+    }
+  }
+}

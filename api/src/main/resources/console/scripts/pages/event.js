@@ -1,0 +1,136 @@
+/** @file One event, with each region's part and the newest rounds. */
+
+import { encodePath } from "../core/api.js";
+import { html } from "../core/dom.js";
+import { formatNumber, formatQuantity } from "../core/format.js";
+import { downloadFile } from "../core/navigation.js";
+import {
+  renderBadge,
+  renderButton,
+  renderPageHeader,
+  renderPanel,
+  renderResource,
+  renderTable,
+} from "../views/components.js";
+import { renderEventPanel } from "../views/event-panel.js";
+import { renderEventState } from "../views/event-table.js";
+
+/** @import { Context, Page } from "../core/context.js" */
+/** @import { LiveEvent } from "../model/monitor.js" */
+
+const ROUND_PAGE_SIZE = 20;
+
+/**
+ * @param {Context} context
+ * @param {URLSearchParams} parameters
+ * @returns {Page}
+ */
+export function createEventPage(context, parameters) {
+  const eventId = parameters.get("event") ?? "";
+  const resource = context.monitor.getEvent(eventId);
+  let roundCount = ROUND_PAGE_SIZE;
+  const showMoreRounds = () => {
+    roundCount *= 2;
+    context.renderConsole();
+  };
+  return {
+    title: `Event ${eventId}`,
+    resources: [resource],
+    renderPage: () => {
+      const event = resource.value?.status.event;
+      return [
+        renderPageHeader(`Event ${eventId}`, event && `Revision ${event.revision} · Priority ${event.priority}`),
+        renderResource(resource, (liveEvent) => [
+          renderEventPanel(context, liveEvent, resource.isStale()),
+          renderPanel("Regions", renderRegions(liveEvent.status)),
+          renderPanel("Rounds, newest first", renderRounds(context, liveEvent, roundCount, showMoreRounds)),
+        ]),
+      ];
+    },
+  };
+}
+
+/** @param {Api.EventStatus} status */
+function renderRegions(status) {
+  const rows = Object.entries(status.event.shares_mw).map(([name, shareMw]) => ({
+    name,
+    shareMw,
+    live: status.regions.find((region) => region.region === name),
+  }));
+  const scale = status.event.target_mw;
+  return renderTable("Regions of the event", rows, [
+    ["Region", ({ name }) => html.strong(name)],
+    [
+      "State",
+      ({ name, live }) => [
+        !live && renderBadge("critical", "Cut off"),
+        live &&
+          (live.is_cancelled_locally ? renderBadge("warning", "Cancelled locally") : renderEventState(live.state)),
+        status.pending_regions.includes(name) && renderBadge("warning", "Pending"),
+      ],
+    ],
+    ["Share (MW)", ({ shareMw }) => formatQuantity(shareMw, scale), "number"],
+    ["Measured (MW)", ({ live }) => formatQuantity(live?.measured_mw, scale), "number"],
+    ["± 95% (MW)", ({ live }) => formatQuantity(live?.margin_mw, scale), "number"],
+    ["Capacity (MW)", ({ live }) => formatQuantity(live?.capacity_mw, scale), "number"],
+    ["Selected", ({ live }) => formatNumber(live?.selected_count), "number"],
+    ["Commanded", ({ live }) => formatNumber(live?.assigned_count), "number"],
+    ["Confirmed", ({ live }) => formatNumber(live?.confirmed_count), "number"],
+    ["Curtailed", ({ live }) => formatNumber(live?.curtailed_count), "number"],
+    ["Opted out", ({ live }) => formatNumber(live?.opted_out_count), "number"],
+  ]);
+}
+
+/**
+ * @param {Context} context
+ * @param {LiveEvent} liveEvent
+ * @param {number} maxCount
+ * @param {() => void} showMoreRounds
+ */
+function renderRounds(context, { status: { event }, history }, maxCount, showMoreRounds) {
+  const rounds = Object.keys(event.shares_mw)
+    .flatMap((region) =>
+      history
+        .getRounds(region)
+        .slice(-maxCount - 1)
+        .map((round) => ({ region, ...round })),
+    )
+    .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
+  const nowMillis = context.getNowMillis();
+  return [
+    renderTable("Rounds", rounds.slice(0, maxCount), [
+      ["Time", (round) => context.getTimeZone(round.region).formatTime(round.time, nowMillis)],
+      ["Region", (round) => round.region],
+      ["Round", (round) => formatNumber(round.round), "number"],
+      ["Revision", (round) => formatNumber(round.revision), "number"],
+      ["Target (MW)", (round) => formatQuantity(round.target_mw, event.target_mw), "number"],
+      ["Measured (MW)", (round) => formatQuantity(round.measured_mw, event.target_mw), "number"],
+      ["± 95% (MW)", (round) => formatQuantity(round.margin_mw, event.target_mw), "number"],
+      ["Added", (round) => formatNumber(round.added_count), "number"],
+      ["Released", (round) => formatNumber(round.released_count), "number"],
+      context.isCenter && [
+        "Devices",
+        ({ region, round, added_count, released_count }) =>
+          added_count + released_count > 0
+            ? renderButton("CSV", () => downloadRoundDevices(context, event.event_id, region, round), "small")
+            : undefined,
+      ],
+    ]),
+    html.div({ class: "panel-footer" }, rounds.length > maxCount && renderButton("Show more", showMoreRounds)),
+  ];
+}
+
+/**
+ * @param {Context} context
+ * @param {string} eventId
+ * @param {string} region
+ * @param {number} round
+ */
+async function downloadRoundDevices(context, eventId, region, round) {
+  try {
+    const text = await context.api.readText(encodePath`v1/events/${eventId}/regions/${region}/rounds/${round}/devices`);
+    downloadFile(`${eventId}-${region}-round-${round}.csv`, text);
+  } catch (error) {
+    context.showNotice("critical", `Cannot download round ${round}: ${/** @type {Error} */ (error).message}`);
+  }
+}

@@ -1,0 +1,140 @@
+/** @file One device's row of a result, with its readings, its baseline and the check of its hashes. */
+
+import { ApiError, encodePath } from "../core/api.js";
+import { html } from "../core/dom.js";
+import { formatConstant, formatNumber } from "../core/format.js";
+import { downloadFile } from "../core/navigation.js";
+import { checkProof } from "../model/proof-check.js";
+import { getVersionPath } from "../model/row-changes.js";
+import {
+  renderBadge,
+  renderButton,
+  renderLink,
+  renderNote,
+  renderPageHeader,
+  renderPanel,
+  renderProperties,
+  renderResource,
+  renderTable,
+} from "../views/components.js";
+import { renderReadings } from "../views/readings.js";
+
+/** @import { Context, Page } from "../core/context.js" */
+
+/** @typedef {Awaited<ReturnType<typeof fetchProof>>} CheckedProof */
+
+/**
+ * @param {Context} context
+ * @param {URLSearchParams} parameters `event`, `device`, and `version`, by default the newest
+ * @returns {Page}
+ */
+export function createProofPage(context, parameters) {
+  const eventId = parameters.get("event") ?? "";
+  const deviceId = parameters.get("device") ?? "";
+  const resource = context.createResource(() => fetchProof(context, eventId, deviceId, parameters.get("version")));
+  return {
+    title: `Proof of ${deviceId}`,
+    resources: [resource],
+    renderPage: () => {
+      const version = resource.value?.event.manifest.version;
+      return [
+        renderPageHeader(
+          ["Proof of ", renderLink(deviceId, "device", { device: deviceId })],
+          version !== undefined &&
+            renderLink(`Event ${eventId}, version ${version}`, "result", { event: eventId, version }),
+        ),
+        renderResource(resource, (checked) => [
+          html.div({ class: "columns" }, renderRow(checked), renderChecks(checked)),
+          renderReadings(context, checked.proof, checked.manifest),
+          renderPanel(
+            "Merkle path, from the row to the root",
+            renderTable("Merkle path", checked.proof.merkle_path, [
+              ["Sibling", (step) => (step.is_sibling_left ? "Left" : "Right")],
+              ["Hash", (step) => html.code(step.sibling_hash)],
+            ]),
+          ),
+        ]),
+      ];
+    },
+  };
+}
+
+/**
+ * Asks each region of the version in turn, since the device may have moved.
+ *
+ * @param {Context} context
+ * @param {string} eventId
+ * @param {string} deviceId
+ * @param {string | null} versionNumber
+ */
+async function fetchProof({ api }, eventId, deviceId, versionNumber) {
+  /** @type {Api.ResultResponsesVersions} */
+  const { versions } = await api.readJson(encodePath`v1/events/${eventId}/results`);
+  const version = versions[Number(versionNumber ?? versions.length) - 1];
+  if (!version) {
+    throw new Error(`Event ${eventId} has no result${versionNumber ? ` version ${versionNumber}` : " yet"}.`);
+  }
+  const { event } = version;
+  const missingRegions = event.manifest.missing_regions.join(", ");
+  /** @type {unknown} */
+  let failure = new Error(
+    `Device ${deviceId} has no row in version ${event.manifest.version}${missingRegions && `, which lacks ${missingRegions}`}.`,
+  );
+  for (const { manifest } of version.regions) {
+    try {
+      /** @type {Api.DeviceProof} */
+      const proof = await api.readJson(getVersionPath(manifest) + encodePath`/proof?device_id=${deviceId}`);
+      return { event, manifest, proof, checks: await checkProof(proof, event) };
+    } catch (error) {
+      if (!(error instanceof ApiError && error.hasType("not-found"))) {
+        failure = error;
+      }
+    }
+  }
+  throw failure;
+}
+
+/** @param {CheckedProof} checked */
+function renderRow({ proof: { row }, manifest }) {
+  const { participant } = row;
+  return renderPanel("Row", [
+    renderProperties([
+      ["Shed", html.strong(`${formatNumber(row.shed_wh)} Wh`)],
+      ["Metered", `${formatNumber(row.metered_wh)} Wh`],
+      ["Rebound", `${formatNumber(row.rebound_wh)} Wh`],
+      [
+        "Group",
+        `${participant.treated ? "Selected" : "Control"}, stratum ${participant.stratum} of ${manifest.region}`,
+      ],
+      ["Method", html.code([row.method, row.adjustment].filter(Boolean).join(", "))],
+      ["Baseline days", row.selected_days.length > 0 && `${row.selected_days.join(", ")} days before`],
+      ["Missing intervals", formatNumber(row.missing_interval_count)],
+      ["Flags", row.flags.map(formatConstant).join(", ")],
+      [
+        "Commands",
+        participant.commands !== "" && participant.commands.split(" ").map((text) => html.p(html.code(text))),
+      ],
+    ]),
+    renderNote("Only totals are precise. One device's shed is a reproducible estimate."),
+  ]);
+}
+
+/** @param {CheckedProof} checked */
+function renderChecks({ event, proof, checks }) {
+  const fileName = `proof-${event.manifest.event_id}-v${event.manifest.version}.json`;
+  const saveProof = () => downloadFile(fileName, JSON.stringify({ event_manifest: event.signed, device: proof }));
+  return renderPanel(
+    "Hashes, recomputed in this browser",
+    [
+      renderTable("Checks", checks, [
+        ["Check", ({ holds }) => (holds ? renderBadge("good", "Matches") : renderBadge("critical", "Mismatch"))],
+        ["Claim", ({ claim, hash }) => [claim, html.small(html.code(hash))], "wrap"],
+      ]),
+      renderNote([
+        "To check the signatures and recompute the shed, download the proof and run ",
+        html.code(`gridshed results audit ${fileName} --public-key results-public.pem --newest-hash HASH`),
+      ]),
+    ],
+    renderButton("Download proof", saveProof),
+  );
+}

@@ -1,0 +1,101 @@
+/** @file The banners for stale data and for regions that are cut off or behind. They cannot be dismissed. */
+
+import { html } from "../core/dom.js";
+import { formatConstant, formatCount, formatDuration, formatNames } from "../core/format.js";
+
+/** @import { Context, Tone } from "../core/context.js" */
+/** @import { Child } from "../core/dom.js" */
+
+/** @param {Context} context */
+export function renderAlerts(context) {
+  const regions = context.monitor.health.value?.regions ?? [];
+  return html.div({ class: "alerts" }, [
+    context.monitor.isStale() && renderStaleAlert(context),
+    regions.map((region) => renderRegionAlert(context, region)),
+  ]);
+}
+
+/**
+ * Renders a link to the console of each of a site's nodes, since any one may be down.
+ *
+ * @param {string} site
+ * @param {string[]} urls
+ */
+export function renderSiteLinks(site, urls) {
+  return html.span(
+    { class: "site-links" },
+    urls.map((href, index) =>
+      html.a({ href, target: "_blank", rel: "noopener" }, index === 0 ? `Console of ${site}` : `node ${index + 1}`),
+    ),
+  );
+}
+
+/**
+ * @param {Context} context
+ * @param {string} region
+ */
+export function renderRegionLinks(context, region) {
+  return renderSiteLinks(region, context.session.regions.find((site) => site.region === region)?.urls ?? []);
+}
+
+/** @param {Context} context */
+function renderStaleAlert(context) {
+  const { monitor, session } = context;
+  const resource = monitor.health.isStale() ? monitor.health : monitor.unfinishedEvents;
+  return renderAlert(
+    "critical",
+    `No current data from ${session.node_id}`,
+    `${resource.error?.message ?? "The node has not answered."} What you see may be out of date.`,
+    resource.value && `Last update ${formatDuration(resource.getAgeMillis())} ago`,
+    [
+      renderSiteLinks("center", session.center_urls),
+      session.regions
+        .filter(({ region }) => context.isCenter || region === session.site)
+        .map(({ region, urls }) => renderSiteLinks(region, urls)),
+    ],
+  );
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.ClusterHealthRegion} region
+ */
+function renderRegionAlert(context, region) {
+  const pendingWork = [
+    formatNames("event", region.pending_event_ids),
+    region.pending_change_count > 0 && formatCount(region.pending_change_count, "registry change"),
+  ].filter(Boolean);
+  const pendingText = pendingWork.length > 0 ? `Not yet in effect there: ${pendingWork.join("; ")}.` : "";
+  if (region.state === "ready") {
+    return (
+      context.monitor.isBehind(region) && renderAlert("warning", `Changes are pending in ${region.region}`, pendingText)
+    );
+  }
+  const isCutOff = region.state === "unreachable";
+  const contactAge = region.last_contact && formatDuration(context.getNowMillis() - Date.parse(region.last_contact));
+  return renderAlert(
+    isCutOff || region.state === "needs_rebuild" ? "critical" : "warning",
+    isCutOff ? `Region ${region.region} is cut off` : `Region ${region.region}: ${formatConstant(region.state)}`,
+    `${isCutOff ? "A cancel from here does not reach it." : (region.detail ?? "")} ${pendingText}`,
+    isCutOff && (contactAge ? `Last contact ${contactAge} ago` : "No contact so far"),
+    context.isCenter && renderRegionLinks(context, region.region),
+  );
+}
+
+/**
+ * The age is outside the live region, so that a screen reader announces the alert once and not every second.
+ *
+ * @param {Tone} tone
+ * @param {string} headline
+ * @param {string} detail
+ * @param {Child} [age]
+ * @param {Child} [links]
+ */
+function renderAlert(tone, headline, detail, age, links) {
+  return html.div(
+    { class: `alert ${tone}`, "data-key": headline },
+    html.p({ role: "alert" }, html.strong(headline), " ", detail),
+    html.span(age),
+    links,
+  );
+}

@@ -1,0 +1,125 @@
+/** @file Labelled form controls, and readers of their values. */
+
+import { html } from "../core/dom.js";
+import { createAddress } from "../core/navigation.js";
+
+/** @import { Attributes, Child } from "../core/dom.js" */
+
+/**
+ * @param {string} label
+ * @param {Attributes} attributes those of the input
+ * @param {string} [hint]
+ */
+export function renderField(label, attributes, hint) {
+  return html.label(
+    { class: "field" },
+    html.span(label),
+    html.input({ autocomplete: "off", spellcheck: "false", ...attributes }),
+    hint && html.small(hint),
+  );
+}
+
+/**
+ * @param {string} label
+ * @param {string} name
+ * @param {[value: string, label: string][]} options
+ */
+export function renderSelect(label, name, options) {
+  return html.label(
+    { class: "field" },
+    html.span(label),
+    html.select(
+      { name },
+      options.map(([value, text]) => html.option({ value }, text)),
+    ),
+  );
+}
+
+/**
+ * Renders a group of checkboxes, all checked at first.
+ *
+ * @param {string} label
+ * @param {string} name
+ * @param {[value: string, label: string][]} options
+ */
+export function renderCheckboxes(label, name, options) {
+  return html.fieldset(
+    html.legend(label),
+    options.map(([value, text]) =>
+      html.label({ class: "checkbox" }, html.input({ type: "checkbox", name, value, checked: true }), text),
+    ),
+  );
+}
+
+/**
+ * @param {string} className
+ * @param {(values: FormValues) => void} onSubmit called only when the controls' own constraints hold
+ * @param {Child} content
+ */
+export function renderForm(className, onSubmit, content) {
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    onSubmit(new FormValues(/** @type {HTMLFormElement} */ (event.currentTarget)));
+  };
+  return html.form({ class: className, onsubmit }, content);
+}
+
+/**
+ * Renders a form that opens `pageName` with the typed identifier as its parameter `device`.
+ *
+ * @param {string} buttonLabel
+ * @param {string} pageName
+ * @param {Record<string, string | number>} parameters
+ */
+export function renderDeviceSearch(buttonLabel, pageName, parameters) {
+  return renderForm(
+    "inline-form",
+    (values) => location.assign(createAddress(pageName, { ...parameters, device: values.getText("device") ?? "" })),
+    [renderField("Device ID", { name: "device", required: true }), html.button(buttonLabel)],
+  );
+}
+
+/** The submitted values of a form. A blank control gives `undefined`. */
+export class FormValues {
+  #data;
+
+  /** @param {HTMLFormElement} form */
+  constructor(form) {
+    this.#data = new FormData(form);
+  }
+
+  /** @param {string} name */
+  getText(name) {
+    return String(this.#data.get(name) ?? "").trim() || undefined;
+  }
+
+  /** @param {string} name */
+  getNumber(name) {
+    const text = this.getText(name);
+    return text === undefined ? undefined : Number(text);
+  }
+
+  /** @param {string} name a control in minutes */
+  getSeconds(name) {
+    const minutes = this.getNumber(name);
+    return minutes === undefined ? undefined : Math.round(minutes * 60);
+  }
+
+  /**
+   * A control with nothing but commas gives an empty list, which the API refuses, and never an absent filter.
+   *
+   * @param {string} name a control with comma-separated values
+   */
+  getList(name) {
+    return this.getText(name)
+      ?.split(",")
+      .map((item) => item.trim())
+      .filter(Boolean);
+  }
+
+  /** @param {string} name */
+  getCheckedValues(name) {
+    return this.#data.getAll(name).map(String);
+  }
+}

@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assessEvent } from "../../main/resources/console/scripts/model/verdict.js";
+import { createLiveEvent, createRegion, createRounds, START_MILLIS } from "./fixtures.js";
+
+const NOW_MILLIS = START_MILLIS + 115_000;
+
+/** @param {Partial<Api.RegionEventStatus>} overrides */
+const changeSouth = (overrides) => ({ regions: [createRegion("north"), createRegion("south", overrides)] });
+
+/** @type {[condition: string, status: Partial<Api.EventStatus>, expected: string][]} */
+const ACTIVE_CASES = [
+  ["the deficit is within 2%", { measured_mw: 98.1 }, "good: Target holds"],
+  ["the deficit is within the interval", { measured_mw: 96, ...changeSouth({ margin_mw: 5 }) }, "good: Target holds"],
+  ["the interval is wider than 10%", changeSouth({ margin_mw: 11 }), "warning: Uncertain"],
+  ["the deficit is above 2%", { measured_mw: 97.9 }, "warning: Below target"],
+  ["the deficit is above 10%", { measured_mw: 89 }, "critical: Below target"],
+  ["the excess is above 2%", { measured_mw: 103 }, "warning: Above target"],
+  ["a region is cut off", { unreachable_regions: ["east"] }, "critical: Total unknown"],
+  ["a region has no measurement", changeSouth({ measured_mw: undefined }), "warning: Measuring"],
+  ["a region's rounds have stopped", changeSouth({ rounds: createRounds(1, 8) }), "critical: Measurement is stale"],
+  [
+    "a region has cancelled locally",
+    { measured_mw: 50, ...changeSouth({ state: "cancelled", measured_mw: undefined, rounds: createRounds(1, 2) }) },
+    "critical: Below target",
+  ],
+];
+
+for (const [condition, status, expected] of ACTIVE_CASES) {
+  test(`reports '${expected}' when ${condition}`, () => {
+    const { tone, headline } = assessEvent(createLiveEvent(status), false, NOW_MILLIS);
+
+    assert.equal(`${tone}: ${headline}`, expected);
+  });
+}
+
+test("does not report that the target holds from a stale status", () => {
+  assert.equal(assessEvent(createLiveEvent(), true, NOW_MILLIS).headline, "No current data");
+});
+
+test("raises no alarm for a deficit in the first minute, unless capacity is short", () => {
+  const assessAtStart = (/** @type {number} */ shortfallMw) =>
+    assessEvent(createLiveEvent({ measured_mw: 0, shortfall_mw: shortfallMw }), false, START_MILLIS + 5000).headline;
+
+  assert.deepEqual([0, 30].map(assessAtStart), ["Ramping up", "Below target"]);
+});
+
+test("reports a cancel or an earlier end as pending even after the new hard end", () => {
+  const headlines = /** @type {const} */ (["cancelled", "ended"]).map((state) => {
+    const liveEvent = createLiveEvent({ pending_regions: ["south"] }, state);
+    return assessEvent(liveEvent, false, Date.parse(liveEvent.status.event.hard_end) + 1).headline;
+  });
+
+  assert.deepEqual(headlines, ["Cancel pending", "End pending"]);
+});

@@ -1,0 +1,155 @@
+package io.gridshed.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.io.Closer;
+import com.google.common.io.Resources;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.Main;
+import io.gridshed.simulator.fault.FaultyCluster;
+import io.gridshed.simulator.fault.ServerNetwork;
+import io.gridshed.simulator.fleet.Enrollment;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.FleetOptions;
+import io.gridshed.simulator.fleet.Shard;
+import io.gridshed.simulator.fleet.SimulatedFleet;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.runner.ScenarioSettings;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.ScenarioFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three server processes behind proxies that can cut a region off, with simulated devices in this process. */
+final class ConsoleCluster implements Closeable {
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final ZoneId TIME_ZONE = ZoneId.of("America/Chicago");
+
+    private final Closer closer = Closer.create();
+    private final Path dataDirectory;
+    final ClusterDirectory directory;
+    final Population population;
+    private final Scenario scenario;
+    private FaultyCluster servers;
+    OperatorClient center;
+    Fleet fleet;
+
+    ConsoleCluster(Path dataDirectory) throws IOException {
+        this.dataDirectory = dataDirectory;
+        directory = ClusterDirectory.at(dataDirectory);
+        ObjectNode document = Mappers.YAML.readValue(
+                Resources.toByteArray(ConsoleCluster.class.getResource("console.yaml")), ObjectNode.class);
+        scenario = ScenarioFiles.resolveScenario(document, ScenarioFiles.Overrides.NONE)
+                .scenario();
+        population = new Population(scenario.getFleetDefinition());
+    }
+
+    void startServers() throws IOException {
+        var layout = new ClusterLayout(
+                scenario.getRegions(), TIME_ZONE, 1, 1, 0, scenario.telemetry().intervalSeconds());
+        ClusterConfig config = ServerNetwork.assignHostNames(
+                ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts()));
+        ClusterInitializer.initializeCluster(directory, config);
+        servers = new FaultyCluster(
+                directory, config, ServerNetwork.start(config, directory.resolve("hosts"), (_, _) -> Duration.ZERO));
+        closer.register(servers::close);
+        for (String nodeId : config.getNodeIds()) {
+            servers.startNode(nodeId);
+        }
+        try (var monitor = new ClusterMonitor(directory, config)) {
+            monitor.waitUntilReady(servers.getProcesses(), _ -> {});
+        }
+        center = OperatorClient.connect(directory, ClusterConfig.CENTER);
+        closer.register(center::close);
+    }
+
+    /** Enrolls and starts the fleet. Each of {@code miskeyedDeviceIds} gets the key of {@code keyOwnerId}. */
+    void startFleet(List<String> miskeyedDeviceIds, String keyOwnerId) throws IOException {
+        Path credentials = Enrollment.enrollFleet(population, center, directory.resolve("fleet"), _ -> {});
+        List<String> lines = Files.readAllLines(credentials);
+        Map<String, String> keys = lines.stream()
+                .map(Splitter.on(',')::splitToList)
+                .collect(Collectors.toMap(fields -> fields.get(0), fields -> fields.get(1)));
+        String text = String.join("\n", lines);
+        for (String deviceId : miskeyedDeviceIds) {
+            text = text.replace(keys.get(deviceId), keys.get(keyOwnerId));
+        }
+        Files.writeString(credentials, text);
+        fleet = closer.register(SimulatedFleet.start(new FleetOptions(
+                population,
+                Shard.WHOLE_FLEET,
+                credentials,
+                directory.getSecrets().getAuthorityCertificateFile(),
+                HistoryWriter.createDiscarding(),
+                /* threadCount= */ 1)));
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        fleet.getProgress().connectedCount() >= population.getDeviceCount() - miskeyedDeviceIds.size());
+    }
+
+    /** Returns the identifier of the last simulated device whose index passes {@code filter}. */
+    String findDeviceId(IntPredicate filter) {
+        return Population.formatDeviceId(IntStream.range(0, population.getDeviceCount())
+                .filter(filter)
+                .max()
+                .orElseThrow());
+    }
+
+    String getCenterUrl() {
+        return servers.getConfig().getNode("center-1").getOperatorUri() + "/";
+    }
+
+    /** Drops or restores the traffic between the center and {@code region}. Devices and browsers still reach both. */
+    void setCutOff(String region, boolean isCutOff) {
+        servers.getNetwork().setPartitioned("center-1", region + "-1", isCutOff);
+        servers.getNetwork().setPartitioned(region + "-1", "center-1", isCutOff);
+    }
+
+    /** Runs a command against the cluster, and returns its standard output. It must succeed. */
+    String runCli(String command, Object... moreArguments) {
+        List<Object> arguments = new ArrayList<>(Arrays.asList(moreArguments));
+        arguments.addAll(List.of("--data-dir", dataDirectory));
+        return runOfflineCli(command, arguments.toArray());
+    }
+
+    static String runOfflineCli(String command, Object... moreArguments) {
+        List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
+        Arrays.stream(moreArguments).map(Object::toString).forEach(arguments::add);
+        var output = new StringWriter();
+        var errors = new StringWriter();
+        int exitStatus = Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errors, true))
+                .execute(arguments.toArray(String[]::new));
+        assertThat(exitStatus).as("%s: %s%s", command, output, errors).isZero();
+        return output.toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}
