@@ -3,6 +3,7 @@ package io.gridshed.agent;
 import io.gridshed.agent.platform.ReadingBuffer;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 
 /**
@@ -59,6 +60,10 @@ final class ReadingUploader {
         suspendUploads();
         if (reply.storedCount() > 0) {
             buffer.removeReadings(pendingStartMillis, reply.storedCount());
+            grantCredit(reply.uploadCredit(), nowMillis);
+        } else if (reply.rejection() == UploadRejection.OFF_GRID || reply.rejection() == UploadRejection.EXPIRED) {
+            // A future reading stays: the buffer is in time order, so it blocks no reading that could be stored.
+            buffer.discardReadings(pendingStartMillis, reply.rejectedCount());
             grantCredit(reply.uploadCredit(), nowMillis);
         } else if (reply.uploadCredit().delayMillis() > 0) {
             creditReadingCount = reply.uploadCredit().readingCount();

@@ -14,6 +14,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,7 +99,13 @@ public final class RandomMessages {
     }
 
     public UploadReply drawUploadReply() {
-        return new UploadReply(drawTime(), drawInt(ReadingChunk.MAX_READING_COUNT), drawCredit());
+        UploadRejection rejection = UploadRejection.values()[drawInt(UploadRejection.values().length - 1)];
+        return new UploadReply(
+                drawTime(),
+                drawInt(ReadingChunk.MAX_READING_COUNT),
+                drawCredit(),
+                rejection,
+                rejection == UploadRejection.NONE ? 0 : drawInt(ReadingChunk.MAX_READING_COUNT));
     }
 
     /** Returns readings on a 300 s grid, with occasional gaps. */

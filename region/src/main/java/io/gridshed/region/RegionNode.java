@@ -63,6 +63,7 @@ public final class RegionNode implements AutoCloseable {
         services.addAll(gateway.getServices());
         services.add(results.getService());
         services.add(readings.getService());
+        services.add(readings.getForwardingService());
         closer.register(RpcServer.start(context.node(), context.secrets(), services)::close);
 
         List<Route> routes = new ArrayList<>(results.getRoutes());

@@ -22,4 +22,9 @@ public interface ReadingBuffer {
 
     /** Deletes the readings of consecutive intervals that a node has acknowledged. */
     void removeReadings(long firstIntervalStartMillis, int readingCount);
+
+    /** Deletes the readings of consecutive intervals that no node can ever store. */
+    default void discardReadings(long firstIntervalStartMillis, int readingCount) {
+        removeReadings(firstIntervalStartMillis, readingCount);
+    }
 }

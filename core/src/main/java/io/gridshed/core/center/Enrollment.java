@@ -131,6 +131,7 @@ final class Enrollment {
                             .setEpoch(cells.getLastEpoch())
                             .setTransferMillis(nowMillis)
                             .build());
+            record = record.toBuilder().setSourceRegion(item.getRegion()).build();
             int index = directory.findDeviceIndex(deviceId);
             String destination = directory.getFinalRegion(index);
             if (destination.isEmpty()) {

@@ -28,6 +28,16 @@ public interface DeviceRegistry {
      */
     boolean isOwnedAt(int deviceIndex, long timeMillis);
 
+    /** Returns the time of this region's last adoption of the device, or 0 if it never adopted it. */
+    long getLastAdoptionMillis(int deviceIndex);
+
+    /**
+     * Returns the region from which this one first adopted the device after {@code timeMillis}, or the empty string if
+     * there was no later adoption or this region owned the device then. That region either was the owner at {@code
+     * timeMillis} or names an earlier one.
+     */
+    String getFormerRegion(int deviceIndex, long timeMillis);
+
     /** Returns the region to which the device moved, or the empty string if it is owned or was removed. */
     String getDestinationRegion(int deviceIndex);
 

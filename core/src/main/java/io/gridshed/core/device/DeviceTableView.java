@@ -50,6 +50,26 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public long getLastAdoptionMillis(int deviceIndex) {
+        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(null);
+        return ownership == null ? 0 : ownership.getBoundaryMillis((ownership.getBoundaryMillisCount() - 1) / 2 * 2);
+    }
+
+    @Override
+    public String getFormerRegion(int deviceIndex, long timeMillis) {
+        if (isOwnedAt(deviceIndex, timeMillis)) {
+            return "";
+        }
+        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
+        for (int period = 0; period < ownership.getSourceRegionsCount(); period++) {
+            if (ownership.getBoundaryMillis(2 * period) > timeMillis) {
+                return ownership.getSourceRegions(period);
+            }
+        }
+        return "";
+    }
+
+    @Override
     public String getDestinationRegion(int deviceIndex) {
         return table.get()
                 .findOwnership(deviceIndex)

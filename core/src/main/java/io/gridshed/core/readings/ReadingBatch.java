@@ -2,6 +2,7 @@ package io.gridshed.core.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.gridshed.protocol.message.ReadingChunk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -29,6 +30,10 @@ public final class ReadingBatch {
         return buffer.position() + CHUNK_HEADER_BYTES + length <= MAX_BYTES;
     }
 
+    public void add(int deviceIndex, ReadingChunk chunk) {
+        add(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length);
+    }
+
     /** Copies one encoded {@code ReadingChunk}, which the caller has validated, from {@code bytes}. */
     public void add(int deviceIndex, byte[] bytes, int offset, int length) {
         checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
@@ -51,6 +56,11 @@ public final class ReadingBatch {
     /** Appends the packed chunks to {@code destination}. Packed batches can be concatenated. */
     public void writeTo(ByteBuffer destination) {
         destination.put(buffer.array(), 0, buffer.position());
+    }
+
+    /** Returns a copy of the packed chunks. */
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
     /** Passes each chunk to {@code consumer}, in the order of addition. */

@@ -1,6 +1,7 @@
 package io.gridshed.core.readings;
 
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a gateway stores uploaded readings. Thread-safe, and no method blocks. */
@@ -12,10 +13,20 @@ public interface ReadingSink {
     }
 
     /**
-     * Returns whether {@code chunk} is on the interval grid and within the period that the store covers. A caller must
-     * neither submit nor acknowledge any other chunk.
+     * Returns why the store cannot hold {@code chunk}, if it is off the interval grid or outside the period that the store
+     * covers. A caller must neither submit nor acknowledge such a chunk. The answer needs a valid region clock.
      */
-    default boolean canStore(ReadingChunk chunk) {
+    default UploadRejection findRejection(ReadingChunk chunk) {
+        return UploadRejection.NONE;
+    }
+
+    /** Returns the time after which no submitted reading may end. */
+    default long getMaxEndMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns false if {@code chunk} needs a queue that is full for its device only. The device must then retry. */
+    default boolean hasCapacityFor(int deviceIndex, ReadingChunk chunk) {
         return true;
     }
 

@@ -83,8 +83,10 @@ final class EnrollmentApplier {
             Ownership.Builder ownership = data.devices
                     .findOwnership(deviceIndex)
                     .map(Ownership::toBuilder)
-                    .orElseGet(() ->
-                            Ownership.newBuilder().setDeviceIndex(deviceIndex).addBoundaryMillis(0));
+                    .orElseGet(() -> Ownership.newBuilder()
+                            .setDeviceIndex(deviceIndex)
+                            .addBoundaryMillis(0)
+                            .addSourceRegions(""));
             // The previous owner's clock may be ahead of this region's.
             long transferMillis = Math.max(
                     context.timeMillis(), ownership.getBoundaryMillisList().getLast());
@@ -156,12 +158,12 @@ final class EnrollmentApplier {
         data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, record.getOptOutCounter());
         data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, record.getSeasonEventCount());
         data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
+        Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
         data.devices.putOwnership(Ownership.newBuilder()
                 .setDeviceIndex(deviceIndex)
-                .addAllBoundaryMillis(data.devices
-                        .findOwnership(deviceIndex)
-                        .orElse(Ownership.getDefaultInstance())
-                        .getBoundaryMillisList())
+                .addAllBoundaryMillis(previous.getBoundaryMillisList())
+                .addAllSourceRegions(previous.getSourceRegionsList())
+                .addSourceRegions(record.getSourceRegion())
                 .addBoundaryMillis(record.getTransferMillis())
                 .build());
     }

@@ -39,6 +39,7 @@ class CenterRegistryTest {
         center.deliverAllItems();
         assertThat(center.findOwners("d1")).containsExactly("north");
         assertThat(center.getCell("north").getEpoch()).isGreaterThan(sourceEpoch);
+        assertThat(center.getCell("north").getRegistry().getFormerRegion(0, 0)).isEqualTo("west");
         assertThat(center.getProgress(move).effectiveRegions()).containsExactly("north", "west");
     }
 

@@ -9,8 +9,10 @@ import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.wire.MalformedMessageException;
+import java.util.Locale;
 
 /** The JSON form of the messages that a node publishes. */
 final class DownlinkJson {
@@ -80,12 +82,22 @@ final class DownlinkJson {
         ObjectNode json = JsonFields.createObject()
                 .put("first_interval_start_ms", reply.firstIntervalStartMillis())
                 .put("stored_count", reply.storedCount());
+        if (reply.rejection() != UploadRejection.NONE) {
+            json.put("rejection", reply.rejection().name().toLowerCase(Locale.ROOT))
+                    .put("rejected_count", reply.rejectedCount());
+        }
         return putCredit(json, reply.uploadCredit());
     }
 
     static UploadReply decodeUploadReply(JsonFields json) {
         return new UploadReply(
-                json.getLong("first_interval_start_ms"), json.getInt("stored_count"), decodeCredit(json));
+                json.getLong("first_interval_start_ms"),
+                json.getInt("stored_count"),
+                decodeCredit(json),
+                json.hasField("rejection")
+                        ? UploadRejection.valueOf(json.getText("rejection").toUpperCase(Locale.ROOT))
+                        : UploadRejection.NONE,
+                json.getInt("rejected_count", 0));
     }
 
     private static ObjectNode putNodeList(ObjectNode json, NodeList nodeList) {

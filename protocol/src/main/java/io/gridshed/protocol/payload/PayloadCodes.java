@@ -17,6 +17,8 @@ final class PayloadCodes {
     /** Distinct from the sync replies, because the token that tells a device which to expect is not authenticated. */
     static final int REPLY_UPLOAD = 4;
 
+    static final int REPLY_UPLOAD_REJECTED = 5;
+
     static final int CURTAILING_FLAG = 1;
     static final int OPTED_OUT_FLAG = 2;
     static final int PRIMARY_FLAG = 1;

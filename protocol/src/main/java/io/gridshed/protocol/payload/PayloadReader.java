@@ -11,6 +11,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
@@ -78,14 +79,23 @@ public final class PayloadReader {
 
     public static UploadReply readUploadReply(ByteReader input) {
         int kind = input.readByte();
-        if (kind != PayloadCodes.REPLY_UPLOAD) {
-            throw new MalformedMessageException("upload reply kind=" + kind + " is not " + PayloadCodes.REPLY_UPLOAD);
+        if (kind != PayloadCodes.REPLY_UPLOAD && kind != PayloadCodes.REPLY_UPLOAD_REJECTED) {
+            throw new MalformedMessageException("upload reply kind=" + kind + " is unknown");
         }
         try {
+            long startMillis = readTime(input, "firstIntervalStartMillis");
+            int storedCount = readInt(input, "storedCount");
+            UploadCredit credit = readUploadCredit(input);
+            if (kind == PayloadCodes.REPLY_UPLOAD) {
+                return new UploadReply(startMillis, storedCount, credit);
+            }
+            UploadRejection[] rejections = UploadRejection.values();
             return new UploadReply(
-                    readTime(input, "firstIntervalStartMillis"),
-                    readInt(input, "storedCount"),
-                    readUploadCredit(input));
+                    startMillis,
+                    storedCount,
+                    credit,
+                    rejections[input.readInt("rejection", rejections.length - 1)],
+                    readInt(input, "rejectedCount"));
         } catch (IllegalArgumentException e) {
             throw new MalformedMessageException(e);
         }

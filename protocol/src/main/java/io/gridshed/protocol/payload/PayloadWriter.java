@@ -9,6 +9,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.wire.ByteWriter;
 
@@ -74,10 +75,16 @@ public final class PayloadWriter {
     }
 
     public static void writeUploadReply(ByteWriter output, UploadReply reply) {
-        output.writeByte(PayloadCodes.REPLY_UPLOAD)
+        output.writeByte(
+                        reply.rejection() == UploadRejection.NONE
+                                ? PayloadCodes.REPLY_UPLOAD
+                                : PayloadCodes.REPLY_UPLOAD_REJECTED)
                 .writeVarint(reply.firstIntervalStartMillis())
                 .writeVarint(reply.storedCount());
         writeUploadCredit(output, reply.uploadCredit());
+        if (reply.rejection() != UploadRejection.NONE) {
+            output.writeVarint(reply.rejection().ordinal()).writeVarint(reply.rejectedCount());
+        }
     }
 
     private static void writeUploadCredit(ByteWriter output, UploadCredit credit) {

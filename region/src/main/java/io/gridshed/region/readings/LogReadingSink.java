@@ -4,6 +4,7 @@ import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import io.gridshed.replication.ReplicatedLog;
 import io.micrometer.core.instrument.Counter;
@@ -51,14 +52,18 @@ public final class LogReadingSink implements ReadingSink {
     }
 
     @Override
-    public boolean canStore(ReadingChunk chunk) {
-        boolean isStorable = validator
-                .findDefect(chunk.getIntervalSeconds(), chunk.getFirstIntervalStartMillis(), chunk.getEndMillis())
-                .isEmpty();
-        if (!isStorable) {
+    public UploadRejection findRejection(ReadingChunk chunk) {
+        UploadRejection rejection = validator.findRejection(
+                chunk.getIntervalSeconds(), chunk.getFirstIntervalStartMillis(), chunk.getEndMillis());
+        if (rejection != UploadRejection.NONE) {
             unstorableChunkCount.increment();
         }
-        return isStorable;
+        return rejection;
+    }
+
+    @Override
+    public long getMaxEndMillis() {
+        return validator.getMaxEndMillis();
     }
 
     @Override

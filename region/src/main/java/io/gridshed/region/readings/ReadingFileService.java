@@ -15,7 +15,6 @@ import io.gridshed.replication.ReplicatedLog;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.concurrent.CompletionException;
 
@@ -43,11 +42,10 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         respond(observer, () -> {
             ReadingBatch batch = resolveRuns(request);
             if (request.hasCorrection()) {
-                ByteBuffer packed = ByteBuffer.allocate(batch.getSizeBytes());
-                batch.writeTo(packed);
+
                 var correction = CorrectionEntry.newBuilder()
                         .setRecord(request.getCorrection())
-                        .setPackedChunks(UnsafeByteOperations.unsafeWrap(packed.array()));
+                        .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
                 log.append(ReadingsStateMachine.createEntry()
                                 .setCorrection(correction)
                                 .build()

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.protocol.message.UploadRejection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -29,20 +30,34 @@ public record ReadingValidator(
                 - Duration.ofDays(settings.retentionDays()).toMillis();
     }
 
+    long getMaxEndMillis() {
+        return regionTimeMillis.getAsLong() + FUTURE_TOLERANCE.toMillis();
+    }
+
     /** Returns why readings from {@code startMillis} to {@code endMillis} cannot be stored, if they cannot. */
-    Optional<String> findDefect(int intervalSeconds, long startMillis, long endMillis) {
+    UploadRejection findRejection(int intervalSeconds, long startMillis, long endMillis) {
         if (!grid.isAligned(startMillis, intervalSeconds)) {
-            return Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " with interval_seconds="
-                    + intervalSeconds + " is not on the grid of reading_interval_s=" + grid.getIntervalSeconds());
+            return UploadRejection.OFF_GRID;
         }
-        if (endMillis > regionTimeMillis.getAsLong() + FUTURE_TOLERANCE.toMillis()) {
-            return Optional.of("the interval that ends at " + Instant.ofEpochMilli(endMillis) + " is in the future");
+        if (endMillis > getMaxEndMillis()) {
+            return UploadRejection.FUTURE;
         }
-        if (endMillis <= getRetentionStartMillis()) {
-            return Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " is older than retention_days="
-                    + settings.retentionDays());
-        }
-        return Optional.empty();
+        return endMillis <= getRetentionStartMillis() ? UploadRejection.EXPIRED : UploadRejection.NONE;
+    }
+
+    /** Describes the result of {@link #findRejection} for an operator. */
+    Optional<String> findDefect(int intervalSeconds, long startMillis, long endMillis) {
+        return switch (findRejection(intervalSeconds, startMillis, endMillis)) {
+            case NONE -> Optional.empty();
+            case OFF_GRID ->
+                Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " with interval_seconds="
+                        + intervalSeconds + " is not on the grid of reading_interval_s=" + grid.getIntervalSeconds());
+            case FUTURE ->
+                Optional.of("the interval that ends at " + Instant.ofEpochMilli(endMillis) + " is in the future");
+            case EXPIRED ->
+                Optional.of("interval_start=" + Instant.ofEpochMilli(startMillis) + " is older than retention_days="
+                        + settings.retentionDays());
+        };
     }
 
     /**

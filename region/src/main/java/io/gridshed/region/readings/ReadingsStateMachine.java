@@ -11,6 +11,7 @@ import io.gridshed.core.readings.ChangeIndex;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
@@ -44,6 +45,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final StateMachine results;
     private final RetentionPins pins;
     private final ChangeIndex changes;
+    private final ReadingOutbox outbox = new ReadingOutbox();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
     public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, StateMachine results, RetentionPins pins) {
@@ -74,7 +76,14 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                         entry.getUpload().getPackedChunks().toByteArray(),
                         Map.copyOf(entry.getUpload().getLimitWattHoursMap())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
-            case EXPIRE_BEFORE_MILLIS -> store.deletePartitions(changes.expire(entry.getExpireBeforeMillis(), pins));
+            case EXPIRE_BEFORE_MILLIS -> {
+                store.deletePartitions(changes.expire(entry.getExpireBeforeMillis(), pins));
+                outbox.expireBatches(entry.getExpireBeforeMillis());
+            }
+            case ADD_TO_OUTBOX ->
+                outbox.addBatch(
+                        entry.getAddToOutbox().toBuilder().setLogIndex(index).build());
+            case REMOVE_FROM_OUTBOX -> outbox.removeBatches(entry.getRemoveFromOutbox());
             case RESULTS_ENTRY -> {
                 return results.apply(index, entry.getResultsEntry().toByteArray());
             }
@@ -88,7 +97,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         var state = ReadingsSnapshot.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
-                .addAllCorrections(listCorrections());
+                .addAllCorrections(listCorrections())
+                .addAllOutboxBatches(outbox.listBatches());
         changes.writeTo(state);
         Snapshot storeSnapshot = store.captureSnapshot();
         Snapshot resultsSnapshot = results.captureSnapshot();
@@ -113,6 +123,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         }
         // Expiry becomes visible before the files go, and result versions only after their readings.
         changes.restore(state);
+        outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
             correctionsByRequestId.clear();
             state.getCorrectionsList().forEach(record -> correctionsByRequestId.put(record.getRequestId(), record));
@@ -139,6 +150,10 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     @Override
     public long getLastChangeIndex(long startMillis, long endMillis) {
         return changes.getLastChangeIndex(startMillis, endMillis);
+    }
+
+    ReadingOutbox getOutbox() {
+        return outbox;
     }
 
     /** Returns who corrected readings and why, oldest first. */

@@ -1,8 +1,11 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.api.config.RegionConfig;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
@@ -15,6 +18,7 @@ import io.gridshed.replication.raft.RaftLog;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +26,9 @@ import java.util.concurrent.TimeUnit;
 /** The readings log and store of one cell node. */
 public final class RegionReadings implements AutoCloseable {
     private static final long RETENTION_PERIOD_MINUTES = 30;
+    private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
+    private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration FORWARDING_HEDGE_DELAY = Duration.ofSeconds(5);
 
     private final ControlPlane control;
     private final SegmentStore store;
@@ -29,6 +36,11 @@ public final class RegionReadings implements AutoCloseable {
     private final ReplicatedLog log;
     private final ReadingValidator validator;
     private final LogReadingSink sink;
+    private final OwnerRoutingSink routingSink;
+
+    /** One thread per region, so that an unreachable one delays no other. */
+    private final ScheduledExecutorService forwardingThreads;
+
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("readings-timer").daemon().factory());
 
@@ -50,6 +62,17 @@ public final class RegionReadings implements AutoCloseable {
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
         log = RaftLog.start(options, stateMachine);
         sink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
+        routingSink = new OwnerRoutingSink(
+                sink,
+                control.getState().getRegistry(),
+                log,
+                stateMachine.getOutbox(),
+                OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
+        forwardingThreads = Executors.newScheduledThreadPool(
+                context.config().regions().size(),
+                Thread.ofVirtual().name("readings-forwarder").factory());
+        context.metrics()
+                .gauge("gridshed.readings.outbox.bytes", stateMachine.getOutbox(), ReadingOutbox::getSizeBytes);
         context.metrics().gauge("gridshed.readings.store.bytes", store, SegmentStore::getDiskBytes);
         context.metrics().gauge("gridshed.readings.store.segments", store, SegmentStore::getSegmentCount);
     }
@@ -71,6 +94,7 @@ public final class RegionReadings implements AutoCloseable {
                     0,
                     UploadQueue.COMMIT_INTERVAL.toMillis(),
                     TimeUnit.MILLISECONDS);
+            context.config().regions().forEach(region -> readings.startForwarder(context, region));
             return readings;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -78,7 +102,7 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     public ReadingSink getSink() {
-        return sink;
+        return routingSink;
     }
 
     public ReadingSource getSource() {
@@ -95,11 +119,35 @@ public final class RegionReadings implements AutoCloseable {
         return new ReadingFileService(control, validator, sink, log);
     }
 
+    /** Returns the service through which other regions deliver the readings of devices that moved there. */
+    public BindableService getForwardingService() {
+        return new ForwardedReadingService(control, routingSink);
+    }
+
     @Override
     public void close() {
+        forwardingThreads.shutdownNow();
         timer.shutdownNow();
         log.close();
         store.close();
+    }
+
+    private void startForwarder(NodeContext context, RegionConfig region) {
+        var forwarder = new ReadingForwarder(
+                region.name(),
+                request -> context.channels()
+                        .getSiteClient(region.name())
+                        .call(
+                                FORWARDING_TIMEOUT,
+                                FORWARDING_HEDGE_DELAY,
+                                channel -> ReadingForwardingServiceGrpc.newBlockingStub(channel)
+                                        .forwardReadings(request)),
+                control,
+                log,
+                stateMachine.getOutbox(),
+                sink);
+        var _ = forwardingThreads.scheduleWithFixedDelay(
+                forwarder::deliverOutbox, 0, FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** A failed append needs no handling: the next period repeats it. */

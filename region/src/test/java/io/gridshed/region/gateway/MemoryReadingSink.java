@@ -3,6 +3,7 @@ package io.gridshed.region.gateway;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +12,8 @@ import java.util.concurrent.Executor;
 /** A reading store in memory that can be made to fail its commits or to grant no credit. */
 final class MemoryReadingSink implements ReadingSink {
     volatile boolean isFailing;
-    volatile boolean canStore = true;
+    volatile long retentionStartMillis;
+    volatile long maxEndMillis = Long.MAX_VALUE;
     volatile long backlogCreditBytes = 1 << 20;
 
     private record ReadingKey(int deviceIndex, long intervalStartMillis) {}
@@ -29,8 +31,19 @@ final class MemoryReadingSink implements ReadingSink {
     }
 
     @Override
-    public boolean canStore(ReadingChunk chunk) {
-        return canStore;
+    public UploadRejection findRejection(ReadingChunk chunk) {
+        if (chunk.getFirstIntervalStartMillis() % (1000L * TestDevice.INTERVAL_SECONDS) != 0) {
+            return UploadRejection.OFF_GRID;
+        }
+        if (chunk.getEndMillis() > maxEndMillis) {
+            return UploadRejection.FUTURE;
+        }
+        return chunk.getEndMillis() <= retentionStartMillis ? UploadRejection.EXPIRED : UploadRejection.NONE;
+    }
+
+    @Override
+    public long getMaxEndMillis() {
+        return maxEndMillis;
     }
 
     @Override

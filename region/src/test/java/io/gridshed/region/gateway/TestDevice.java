@@ -136,4 +136,9 @@ final class TestDevice implements DevicePlatform {
         }
         buffer.removeReadings(firstIntervalStartMillis, readingCount);
     }
+
+    @Override
+    public void discardReadings(long firstIntervalStartMillis, int readingCount) {
+        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+    }
 }

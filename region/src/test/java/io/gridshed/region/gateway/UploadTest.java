@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** All durations are simulated time. */
 class UploadTest {
     private static final int DEVICE_COUNT = 40;
+    private static final long DAY_MILLIS = 86_400_000;
 
     private final SimulatedCell cell = new SimulatedCell(DEVICE_COUNT, AgentSettings.DEFAULTS, Map.of());
 
@@ -50,16 +53,33 @@ class UploadTest {
         assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
     }
 
-    @Test
-    void neitherSubmitsNorAcknowledgesChunkThatStoreCannotHold() {
-        bufferReadings(576);
-        cell.readings.canStore = false;
-
+    @ParameterizedTest
+    @CsvSource({"3", "200"})
+    void storesReadingsBehindExpiredAndOffGridChunks(int readingCount) {
+        long nowMillis = cell.clock.getEpochMillis();
+        cell.readings.retentionStartMillis = nowMillis - 45 * DAY_MILLIS;
+        for (TestDevice device : cell.devices) {
+            device.bufferReadings(readingCount, nowMillis - 50 * DAY_MILLIS);
+            device.appendReading(
+                    new Reading((nowMillis / DAY_MILLIS - 3) * DAY_MILLIS + 1000, 1, 0, SequenceNumber.ZERO));
+            device.bufferReadings(readingCount, nowMillis);
+        }
         cell.runFor(10_000);
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
+        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.size() == readingCount);
+        assertThat(cell.readings.countReadings(Priority.CURRENT) + cell.readings.countReadings(Priority.BACKLOG))
+                .isEqualTo((long) DEVICE_COUNT * readingCount);
+    }
 
+    @Test
+    void storesReadingsBeforeFutureOnesWhichDeviceKeeps() {
+        bufferReadings(100);
+        cell.readings.maxEndMillis = cell.clock.getEpochMillis() - 40 * 1000L * TestDevice.INTERVAL_SECONDS;
+        cell.runFor(10_000);
+        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.size() == 60);
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 40);
+        assertThat(cell.readings.countReadings(Priority.BACKLOG)).isEqualTo(60L * DEVICE_COUNT);
         assertThat(cell.sumCounter(GatewayCounter.UPLOADS_REFUSED)).isBetween((long) DEVICE_COUNT, 4L * DEVICE_COUNT);
-        assertThat(cell.readings.countReadings(Priority.BACKLOG)).isZero();
-        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.isEmpty());
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.StateMachine;
@@ -115,11 +116,12 @@ class ReadingsLogTest {
         offGrid.tryAdd(toMillis(0), 1, 0, 0, 0);
         ReadingChunk offGridChunk = offGrid.build();
 
-        assertThat(sink.canStore(createChunk(NOW_INTERVAL, 1))).isTrue();
-        assertThat(sink.canStore(createChunk(NOW_INTERVAL + 1, 1))).isFalse();
-        assertThat(sink.canStore(createChunk(NOW_INTERVAL - 45 * 288, 1))).isTrue();
-        assertThat(sink.canStore(createChunk(NOW_INTERVAL - 45 * 288 - 1, 1))).isFalse();
-        assertThat(sink.canStore(offGridChunk)).isFalse();
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL, 1))).isEqualTo(UploadRejection.NONE);
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL + 1, 1))).isEqualTo(UploadRejection.FUTURE);
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 45 * 288, 1))).isEqualTo(UploadRejection.NONE);
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 45 * 288 - 1, 1)))
+                .isEqualTo(UploadRejection.EXPIRED);
+        assertThat(sink.findRejection(offGridChunk)).isEqualTo(UploadRejection.OFF_GRID);
         assertThat(sink.submit(createBatch(0, offGridChunk), Priority.CURRENT)).isCompletedExceptionally();
         assertThat(log.getStatus().appliedIndex()).isZero();
     }

@@ -3,7 +3,6 @@ package io.gridshed.region.readings;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingChunk;
-import java.nio.ByteBuffer;
 
 /** Builds readings on a grid of 300 s. */
 public final class TestBatches {
@@ -33,8 +32,6 @@ public final class TestBatches {
     }
 
     public static byte[] pack(ReadingBatch batch) {
-        ByteBuffer packed = ByteBuffer.allocate(batch.getSizeBytes());
-        batch.writeTo(packed);
-        return packed.array();
+        return batch.toByteArray();
     }
 }

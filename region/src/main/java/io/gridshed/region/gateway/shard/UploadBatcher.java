@@ -5,6 +5,7 @@ import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -33,15 +34,23 @@ final class UploadBatcher {
         sink = core.getDependencies().readingSink();
     }
 
-    void addUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder, long nowMillis) {
+    void addUpload(int deviceIndex, ReadingChunk uploaded, Responder<UploadReply> responder, long nowMillis) {
+        ReadingChunk chunk = removeFutureReadings(uploaded);
         var upload = new PendingUpload(chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
-        if (!isAcceptable(deviceIndex, chunk)) {
-            // An early retry would be refused again.
-            core.getCounters().increment(GatewayCounter.UPLOADS_REFUSED);
-            sendReply(upload, 0, UploadCredit.NONE);
+        UploadRejection rejection = sink.findRejection(chunk);
+        // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
+        if (rejection != UploadRejection.NONE && !core.getControl().isClockValid()) {
+            sendOutcome(upload, false, nowMillis);
             return;
         }
-        if (pendingCount >= MAX_PENDING_COUNT) {
+        if (rejection != UploadRejection.NONE || !isAcceptable(deviceIndex, chunk)) {
+            core.getCounters().increment(GatewayCounter.UPLOADS_REFUSED);
+            // The rest of a backlog may follow a rejected chunk at once. Any other early retry would be refused again.
+            boolean mayContinue = rejection != UploadRejection.NONE && priority == ReadingSink.Priority.BACKLOG;
+            sendReply(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
+            return;
+        }
+        if (pendingCount >= MAX_PENDING_COUNT || !sink.hasCapacityFor(deviceIndex, chunk)) {
             sendOutcome(upload, false, nowMillis);
             return;
         }
@@ -79,10 +88,20 @@ final class UploadBatcher {
         return true;
     }
 
+    /** Returns the readings that precede the future ones, or all of {@code chunk} if it has only one kind. */
+    private ReadingChunk removeFutureReadings(ReadingChunk chunk) {
+        long maxEndMillis = sink.getMaxEndMillis();
+        long pastCount = (maxEndMillis - chunk.getFirstIntervalStartMillis()) / (1000L * chunk.getIntervalSeconds());
+        return pastCount <= 0 || pastCount >= chunk.getReadingCount()
+                ? chunk
+                : ReadingChunk.encodeAll(
+                                chunk.getIntervalSeconds(), chunk.toReadings().subList(0, (int) pastCount))
+                        .getFirst();
+    }
+
     private boolean isAcceptable(int deviceIndex, ReadingChunk chunk) {
         DeviceRegistry registry = core.getRegistry();
-        return sink.canStore(chunk)
-                && (priority == ReadingSink.Priority.BACKLOG
+        return (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
                 && (registry.isOwned(deviceIndex) || registry.isOwnedAt(deviceIndex, chunk.getEndMillis() - 1));
     }
@@ -105,13 +124,18 @@ final class UploadBatcher {
         } else {
             core.getCounters().increment(GatewayCounter.UPLOADS_DEFERRED);
         }
-        sendReply(upload, isDurable ? upload.readingCount() : 0, credit);
+        sendReply(upload, isDurable ? upload.readingCount() : 0, credit, UploadRejection.NONE);
     }
 
-    private void sendReply(PendingUpload upload, int storedCount, UploadCredit credit) {
+    private void sendReply(PendingUpload upload, int storedCount, UploadCredit credit, UploadRejection rejection) {
         upload.responder()
                 .sendReply(
-                        new UploadReply(upload.firstIntervalStartMillis(), storedCount, credit),
+                        new UploadReply(
+                                upload.firstIntervalStartMillis(),
+                                storedCount,
+                                credit,
+                                rejection,
+                                rejection == UploadRejection.NONE ? 0 : upload.readingCount()),
                         core.getDefaultWriteDeadlineNanos());
     }
 }

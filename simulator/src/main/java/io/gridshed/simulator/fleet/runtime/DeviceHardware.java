@@ -121,6 +121,13 @@ abstract class DeviceHardware implements DevicePlatform {
     }
 
     @Override
+    public final void discardReadings(long firstIntervalStartMillis, int readingCount) {
+        var _ = readings.removeReadings(
+                firstIntervalStartMillis, readingCount, context.loop().getNowMicros());
+        countUploadedHistory();
+    }
+
+    @Override
     public final void onStateApplied(long nowMillis, DesiredState state) {
         if (recorder.logApplied(state) && state.isCurtailment()) {
             openLedger(state).incrementAddedCount();

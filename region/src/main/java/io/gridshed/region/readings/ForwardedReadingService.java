@@ -1,0 +1,71 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.api.readings.proto.ForwardedReadings;
+import io.gridshed.api.readings.proto.ForwardingReply;
+import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.LogUnavailableException;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletionException;
+
+/** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */
+final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
+    private final ControlPlane control;
+    private final ReadingSink sink;
+
+    /** @param sink routes by owner, since the device may have come to this region from yet another one */
+    ForwardedReadingService(ControlPlane control, ReadingSink sink) {
+        this.control = control;
+        this.sink = sink;
+    }
+
+    @Override
+    public void forwardReadings(ForwardedReadings request, StreamObserver<ForwardingReply> observer) {
+        try {
+            observer.onNext(storeReadings(request));
+            observer.onCompleted();
+        } catch (CompletionException | LogUnavailableException e) {
+            observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
+        }
+    }
+
+    /** Returns once the readings are durable. Readings that are past retention are dropped. */
+    ForwardingReply storeReadings(ForwardedReadings request) {
+        control.startReadBarrier().join();
+        // A cell that is being rebuilt does not know all of its devices yet.
+        if (!control.isClockValid() || !control.getState().isDispatchEnabled()) {
+            throw new LogUnavailableException("The cell has no valid region time, or is being rebuilt");
+        }
+        var reply = ForwardingReply.newBuilder();
+        var batch = new ReadingBatch();
+        for (int chunkIndex = 0; chunkIndex < request.getChunksCount(); chunkIndex++) {
+            ForwardedReadings.Chunk forwarded = request.getChunks(chunkIndex);
+            ReadingChunk chunk = ReadingChunk.parse(
+                    forwarded.getEncoded().toByteArray(),
+                    0,
+                    forwarded.getEncoded().size());
+            int deviceIndex = control.getState().getRegistry().findDeviceIndex(forwarded.getDeviceId());
+            if (sink.findRejection(chunk) == UploadRejection.EXPIRED) {
+                continue;
+            }
+            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+                reply.addUnknownChunkIndexes(chunkIndex);
+            } else if (sink.hasCapacityFor(deviceIndex, chunk)) {
+                batch.add(deviceIndex, chunk);
+            } else {
+                throw new LogUnavailableException(
+                        "The outbox for an earlier owner of device_id=" + forwarded.getDeviceId() + " is full");
+            }
+        }
+        if (!batch.isEmpty()) {
+            sink.submit(batch, ReadingSink.Priority.BACKLOG).join();
+        }
+        return reply.build();
+    }
+}

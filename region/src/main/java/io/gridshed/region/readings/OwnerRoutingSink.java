@@ -1,0 +1,134 @@
+package io.gridshed.region.readings;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingOutbox;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.proto.OutboxBatch;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.protocol.message.UploadRejection;
+import io.gridshed.replication.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Commits each reading either to this region's store or, if another region owned the device at the start of its
+ * interval, to the outbox for that region. No reading goes to both, so only one region can count it. Both are in this
+ * region's readings log, so an acknowledgement never waits for another region.
+ */
+final class OwnerRoutingSink implements ReadingSink {
+    /** About 350,000 moved devices with a full buffer each. */
+    static final long DEFAULT_OUTBOX_CAPACITY_BYTES = 256L << 20;
+
+    private static final String LOCAL_REGION = "";
+
+    private final ReadingSink localSink;
+    private final DeviceRegistry registry;
+    private final ReplicatedLog log;
+    private final ReadingOutbox outbox;
+    private final long outboxCapacityBytes;
+
+    OwnerRoutingSink(
+            ReadingSink localSink,
+            DeviceRegistry registry,
+            ReplicatedLog log,
+            ReadingOutbox outbox,
+            long outboxCapacityBytes) {
+        this.localSink = localSink;
+        this.registry = registry;
+        this.log = log;
+        this.outbox = outbox;
+        this.outboxCapacityBytes = outboxCapacityBytes;
+    }
+
+    @Override
+    public UploadRejection findRejection(ReadingChunk chunk) {
+        return localSink.findRejection(chunk);
+    }
+
+    @Override
+    public long getMaxEndMillis() {
+        return localSink.getMaxEndMillis();
+    }
+
+    @Override
+    public boolean hasCapacityFor(int deviceIndex, ReadingChunk chunk) {
+        return outbox.getSizeBytes() < outboxCapacityBytes
+                || !precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis());
+    }
+
+    @Override
+    public long getBacklogCreditBytes() {
+        return localSink.getBacklogCreditBytes();
+    }
+
+    @Override
+    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+        if (!needsRouting(batch)) {
+            return localSink.submit(batch, priority);
+        }
+        List<CompletableFuture<?>> commits = new ArrayList<>();
+        splitByRegion(batch)
+                .forEach((region, part) -> commits.add(
+                        region.equals(LOCAL_REGION) ? localSink.submit(part, priority) : addToOutbox(region, part)));
+        return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private boolean needsRouting(ReadingBatch batch) {
+        var cursor = new ReadingCursor();
+        boolean[] isFound = {false};
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= precedesAdoption(
+                deviceIndex, cursor.reset(bytes, offset, length).getFirstIntervalStartMillis()));
+        return isFound[0];
+    }
+
+    private boolean precedesAdoption(int deviceIndex, long timeMillis) {
+        return timeMillis < registry.getLastAdoptionMillis(deviceIndex);
+    }
+
+    /** A split chunk needs more bytes, so one region may get several batches. */
+    private ListMultimap<String, ReadingBatch> splitByRegion(ReadingBatch batch) {
+        ListMultimap<String, ReadingBatch> parts = ArrayListMultimap.create();
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
+            ReadingChunk chunk = ReadingChunk.parse(bytes, offset, length);
+            if (!precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis())) {
+                addChunk(parts.get(LOCAL_REGION), deviceIndex, chunk);
+                return;
+            }
+            Map<String, List<Reading>> readingsByRegion = chunk.toReadings().stream()
+                    .collect(Collectors.groupingBy(
+                            reading -> registry.getFormerRegion(deviceIndex, reading.intervalStartMillis()),
+                            TreeMap::new,
+                            Collectors.toList()));
+            readingsByRegion.forEach((region, readings) -> ReadingChunk.encodeAll(chunk.getIntervalSeconds(), readings)
+                    .forEach(part -> addChunk(parts.get(region), deviceIndex, part)));
+        });
+        return parts;
+    }
+
+    private static void addChunk(List<ReadingBatch> batches, int deviceIndex, ReadingChunk chunk) {
+        if (batches.isEmpty() || !batches.getLast().hasRoomFor(chunk.getEncoded().length)) {
+            batches.add(new ReadingBatch());
+        }
+        batches.getLast().add(deviceIndex, chunk);
+    }
+
+    private CompletableFuture<?> addToOutbox(String region, ReadingBatch batch) {
+        var entry = OutboxBatch.newBuilder()
+                .setDestinationRegion(region)
+                .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
+        batch.forEachChunk((_, bytes, offset, length) -> entry.setEndMillis(Math.max(
+                entry.getEndMillis(), ReadingChunk.parse(bytes, offset, length).getEndMillis())));
+        return log.append(
+                ReadingsStateMachine.createEntry().setAddToOutbox(entry).build().toByteArray());
+    }
+}

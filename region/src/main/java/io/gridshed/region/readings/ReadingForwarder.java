@@ -1,0 +1,109 @@
+package io.gridshed.region.readings;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.api.readings.proto.ForwardedReadings;
+import io.gridshed.api.readings.proto.ForwardingReply;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingOutbox;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.proto.OutboxBatch;
+import io.gridshed.core.readings.proto.OutboxRemoval;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.ReplicatedLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers the outbox to one other region, on the leader of the readings log. A batch leaves the outbox only after its
+ * readings are durable at the destination. A failover or a lost reply repeats a delivery, which is harmless: only the
+ * first value of a device and interval counts. Not thread-safe.
+ */
+final class ReadingForwarder {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadingForwarder.class);
+
+    private final String destinationRegion;
+    private final Function<ForwardedReadings, ForwardingReply> destination;
+    private final ControlPlane control;
+    private final ReplicatedLog log;
+    private final ReadingOutbox outbox;
+    private final ReadingSink localSink;
+    private boolean hasReportedFailure;
+
+    /** @param destination makes a blocking call to the region, and throws if it fails */
+    ReadingForwarder(
+            String destinationRegion,
+            Function<ForwardedReadings, ForwardingReply> destination,
+            ControlPlane control,
+            ReplicatedLog log,
+            ReadingOutbox outbox,
+            ReadingSink localSink) {
+        this.destinationRegion = destinationRegion;
+        this.destination = destination;
+        this.control = control;
+        this.log = log;
+        this.outbox = outbox;
+        this.localSink = localSink;
+    }
+
+    /** Blocks until the outbox has nothing for the destination, or until a step fails. Call this regularly. */
+    void deliverOutbox() {
+        try {
+            while (log.getStatus().isLeader()) {
+                List<OutboxBatch> batches = outbox.peekBatches(destinationRegion, ReadingBatch.MAX_BYTES);
+                if (batches.isEmpty()) {
+                    break;
+                }
+                deliverBatches(batches);
+                hasReportedFailure = false;
+            }
+        } catch (RuntimeException e) {
+            if (!hasReportedFailure) {
+                hasReportedFailure = true;
+                LOG.warn("Cannot forward readings to region={}; retrying: {}", destinationRegion, e.toString());
+            }
+        }
+    }
+
+    private void deliverBatches(List<OutboxBatch> batches) {
+        // Another node's gateway may have used a device index that this node's registry lacks so far.
+        control.startReadBarrier().join();
+        DeviceRegistry registry = control.getState().getRegistry();
+        var request = ForwardedReadings.newBuilder();
+        for (OutboxBatch batch : batches) {
+            ReadingBatch.forEachChunk(
+                    ByteBuffer.wrap(batch.getPackedChunks().toByteArray()),
+                    (deviceIndex, bytes, offset, length) -> request.addChunksBuilder()
+                            .setDeviceId(registry.getDeviceId(deviceIndex))
+                            .setEncoded(ByteString.copyFrom(bytes, offset, length)));
+        }
+        ForwardingReply reply = destination.apply(request.build());
+
+        // These readings were acknowledged and no other region will store them.
+        var undeliverable = new ReadingBatch();
+        for (int chunkIndex : reply.getUnknownChunkIndexesList()) {
+            ForwardedReadings.Chunk chunk = request.getChunks(chunkIndex);
+            undeliverable.add(
+                    registry.findDeviceIndex(chunk.getDeviceId()),
+                    ReadingChunk.parse(
+                            chunk.getEncoded().toByteArray(),
+                            0,
+                            chunk.getEncoded().size()));
+        }
+        if (!undeliverable.isEmpty()) {
+            localSink.submit(undeliverable, ReadingSink.Priority.BACKLOG).join();
+        }
+
+        log.append(ReadingsStateMachine.createEntry()
+                        .setRemoveFromOutbox(OutboxRemoval.newBuilder()
+                                .setDestinationRegion(destinationRegion)
+                                .setLastLogIndex(batches.getLast().getLogIndex()))
+                        .build()
+                        .toByteArray())
+                .join();
+    }
+}

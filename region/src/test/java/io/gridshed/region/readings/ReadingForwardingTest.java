@@ -1,0 +1,321 @@
+package io.gridshed.region.readings;
+
+import static io.gridshed.region.readings.TestBatches.GRID;
+import static io.gridshed.region.readings.TestBatches.createBatch;
+import static io.gridshed.region.readings.TestBatches.createChunk;
+import static io.gridshed.region.readings.TestBatches.toMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.api.readings.proto.ForwardedReadings;
+import io.gridshed.api.readings.proto.ForwardingReply;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.LogUnavailableException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One device moves between three cells. Its reading for interval n is n Wh. */
+class ReadingForwardingTest {
+    private static final String DEVICE_ID = "moved";
+    private static final int INTERVAL_COUNT = 8;
+    private static final ReadingChunk ALL_READINGS = createChunk(0, 0, 1, 2, 3, 4, 5, 6, 7);
+    private static final long OUTBOX_CAPACITY_BYTES = 1000;
+
+    @TempDir
+    Path directory;
+
+    private final List<SegmentStore> stores = new ArrayList<>();
+    private long lastEpoch;
+    private Cell north;
+    private Cell south;
+    private Cell west;
+
+    @BeforeEach
+    void startCells() throws IOException {
+        north = new Cell("north");
+        south = new Cell("south");
+        west = new Cell("west");
+        // The device gets a different index in each cell.
+        south.enrollDevice("resident");
+        north.enrollDevice(DEVICE_ID);
+    }
+
+    @AfterEach
+    void closeStores() {
+        stores.forEach(SegmentStore::close);
+    }
+
+    @Test
+    void storesEachReadingOnlyWhereDeviceWasAtIntervalStart() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.upload(ALL_READINGS);
+        assertThat(north.readValues()).isEmpty();
+
+        south.deliverTo(north);
+        assertThat(north.readValues()).containsExactly(0, 1, 2);
+        assertThat(south.readValues()).containsExactly(3, 4, 5, 6, 7);
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    void followsEveryMoveBackToOwner() {
+        moveDevice(north, south, toMillis(2));
+        moveDevice(south, west, toMillis(4));
+        moveDevice(west, north, toMillis(6));
+        north.upload(ALL_READINGS);
+        north.deliverTo(west);
+        west.deliverTo(south);
+        assertThat(north.readValues()).containsExactly(0, 1, 6, 7);
+        assertThat(south.readValues()).containsExactly(2, 3);
+        assertThat(west.readValues()).containsExactly(4, 5);
+    }
+
+    @Test
+    void keepsOutboxThroughPartitionSnapshotAndLostReply() throws IOException {
+        moveDevice(north, south, toMillis(3));
+        south.upload(ALL_READINGS);
+        south.deliverOutbox(north.name, _ -> {
+            throw new LogUnavailableException("The region is cut off");
+        });
+        south.restartFromSnapshot();
+        south.deliverOutbox(north.name, request -> {
+            north.receive(request);
+            throw new LogUnavailableException("The reply is lost");
+        });
+        assertThat(south.readings.getOutbox().getSizeBytes()).isPositive();
+
+        south.deliverTo(north);
+        assertThat(north.readValues()).containsExactly(0, 1, 2);
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    void storesReadingsLocallyIfRebuiltOwnerLacksDevice() throws IOException {
+        moveDevice(north, south, toMillis(3));
+        south.upload(ALL_READINGS);
+        south.deliverTo(new Cell("north"));
+        assertThat(south.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    void fullOutboxDefersOnlyReadingsOfOtherRegionsUntilRetentionEmptiesIt() {
+        moveDevice(north, south, toMillis(3));
+        while (south.readings.getOutbox().getSizeBytes() < OUTBOX_CAPACITY_BYTES) {
+            south.upload(ALL_READINGS);
+        }
+        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS))
+                .isFalse();
+        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), createChunk(3, 3)))
+                .isTrue();
+        assertThat(south.sink.hasCapacityFor(0, ALL_READINGS)).isTrue();
+
+        south.expireReadings(toMillis(3) - 1);
+        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS))
+                .isFalse();
+        south.expireReadings(toMillis(3));
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    private void moveDevice(Cell source, Cell destination, long timeMillis) {
+        TransferRecord record = source.applyChange(
+                        timeMillis,
+                        RegistryChange.newBuilder()
+                                .setReleaseDevices(ReleaseDevices.newBuilder()
+                                        .addDeviceIds(DEVICE_ID)
+                                        .setDestinationRegion(destination.name)))
+                .getTransferRecords(0);
+        destination.applyChange(
+                timeMillis,
+                RegistryChange.newBuilder()
+                        .setAdoptDevices(AdoptDevices.newBuilder()
+                                .setEpoch(++lastEpoch)
+                                .addRecords(record.toBuilder().setSourceRegion(source.name))));
+    }
+
+    /** The real control and readings state machines of one region, on logs in memory. */
+    private final class Cell implements ControlPlane {
+        final String name;
+        final RegionStateMachine state = new RegionStateMachine();
+        ReadingsStateMachine readings;
+        InMemoryLog log;
+        ReadingSink localSink;
+        OwnerRoutingSink sink;
+
+        Cell(String name) throws IOException {
+            this.name = name;
+            applyEntry(RegionStateMachine.createEntry(toMillis(0)).setInitializeCellId(name));
+            applyChange(
+                    toMillis(0),
+                    RegistryChange.newBuilder()
+                            .setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(++lastEpoch)));
+            startLog(createStateMachine());
+        }
+
+        void enrollDevice(String deviceId) {
+            applyChange(
+                    toMillis(0),
+                    RegistryChange.newBuilder()
+                            .setEnrollDevices(EnrollDevices.newBuilder()
+                                    .addDevices(DeviceRecord.newBuilder()
+                                            .setDeviceId(deviceId)
+                                            .setRatedWatts(3000))));
+        }
+
+        ControlResult applyChange(long timeMillis, RegistryChange.Builder change) {
+            return applyEntry(RegionStateMachine.createEntry(timeMillis)
+                    .setRegistryChange(change.setCenterSequence(state.getAppliedIndex())));
+        }
+
+        int getDeviceIndex() {
+            return state.getRegistry().findDeviceIndex(DEVICE_ID);
+        }
+
+        void upload(ReadingChunk chunk) {
+            assertThat(sink.submit(createBatch(getDeviceIndex(), chunk), Priority.BACKLOG))
+                    .isCompleted();
+        }
+
+        void deliverTo(Cell destination) {
+            deliverOutbox(destination.name, destination::receive);
+        }
+
+        void deliverOutbox(String region, Function<ForwardedReadings, ForwardingReply> call) {
+            new ReadingForwarder(region, call, this, log, readings.getOutbox(), localSink).deliverOutbox();
+        }
+
+        ForwardingReply receive(ForwardedReadings request) {
+            return new ForwardedReadingService(this, sink).storeReadings(request);
+        }
+
+        void expireReadings(long timeMillis) {
+            log.append(ReadingsStateMachine.createEntry()
+                            .setExpireBeforeMillis(timeMillis)
+                            .build()
+                            .toByteArray())
+                    .join();
+        }
+
+        void restartFromSnapshot() throws IOException {
+            ReadingsStateMachine restored = createStateMachine();
+            log.restoreInto(restored, Files.createDirectory(directory.resolve("snapshot")));
+            startLog(restored);
+        }
+
+        /** Returns the values that count, in time order, and checks that none has a conflict. */
+        List<Integer> readValues() {
+            int device = getDeviceIndex();
+            ReadingBlock block = readings.read(new ReadingQuery(
+                    log.readBarrier().join(), device, device + 1, toMillis(0), toMillis(INTERVAL_COUNT)));
+            List<Integer> values = new ArrayList<>();
+            for (int offset = 0; offset < INTERVAL_COUNT; offset++) {
+                if (block.getFlags(device, offset) != 0) {
+                    assertThat(block.getFlags(device, offset)).isEqualTo(ReadingFlags.PRESENT);
+                    values.add(block.getEnergyWattHours(device, offset));
+                }
+            }
+            return values;
+        }
+
+        @Override
+        public RegionState getState() {
+            return state;
+        }
+
+        @Override
+        public long getRegionTimeMillis() {
+            return toMillis(INTERVAL_COUNT);
+        }
+
+        @Override
+        public boolean isClockValid() {
+            return true;
+        }
+
+        @Override
+        public boolean isLeader() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Void> startReadBarrier() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+            throw new UnsupportedOperationException("Forwarding appends no rounds");
+        }
+
+        @Override
+        public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+            throw new UnsupportedOperationException("Forwarding submits no opt-outs");
+        }
+
+        private ControlResult applyEntry(ControlEntry.Builder entry) {
+            ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+            assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);
+            return result;
+        }
+
+        private ReadingsStateMachine createStateMachine() throws IOException {
+            stores.add(new SegmentStore(
+                    directory.resolve("store" + stores.size()), GRID, 1 << 20, Throwable::printStackTrace));
+            return new ReadingsStateMachine(GRID, stores.getLast(), new LastEntryStateMachine(), (_, _) -> false);
+        }
+
+        private void startLog(ReadingsStateMachine stateMachine) {
+            readings = stateMachine;
+            log = new InMemoryLog(readings);
+            var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 3000, this::getRegionTimeMillis);
+            var logSink = new LogReadingSink(log, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+            // No timer runs here, so each batch starts its own commit interval.
+            localSink = new ReadingSink() {
+                @Override
+                public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+                    logSink.startCommitInterval();
+                    return logSink.submit(batch, priority);
+                }
+
+                @Override
+                public long getBacklogCreditBytes() {
+                    return logSink.getBacklogCreditBytes();
+                }
+            };
+            sink = new OwnerRoutingSink(
+                    localSink, state.getRegistry(), log, readings.getOutbox(), OUTBOX_CAPACITY_BYTES);
+        }
+    }
+}
