@@ -6,6 +6,7 @@ import io.gridshed.api.http.Route;
 import io.gridshed.api.log.LogRoutes;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.NodeMetrics;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -80,12 +81,14 @@ public final class CenterNode implements AutoCloseable {
         CenterResults results = CenterResults.start(context, new ReplicaVersionLog(replica), resultChains);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
+        routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
         routes.addAll(results.getRoutes());
         routes.addAll(new CenterReadings(
                         context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
         routes.addAll(new LogRoutes(context, logs).createRoutes());
+        NodeMetrics.registerMetrics(context, logs);
         closer.register(HttpServer.start(context, logs, services.tokens()::isTokenRevoked, routes)::close);
     }
 

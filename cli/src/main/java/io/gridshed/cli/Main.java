@@ -2,7 +2,9 @@ package io.gridshed.cli;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.audit.AuditCommand;
+import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
+import io.gridshed.cli.cluster.CertificateCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
@@ -22,6 +24,8 @@ import io.gridshed.cli.simulate.SimulateCommand;
 import io.gridshed.cli.token.TokenCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IExitCodeGenerator;
@@ -54,12 +58,22 @@ import picocli.CommandLine.ScopeType;
             ResultsCommand.class,
             BaselineCommand.class,
             ReadingsCommand.class,
+            BackupCommand.class,
+            CertificateCommand.class,
             LogCommand.class
         })
 public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        String logFormat = System.getenv().getOrDefault("GRIDSHED_LOG_FORMAT", "text");
+        if (!List.of("text", "json").contains(logFormat)) {
+            System.err.println("gridshed: GRIDSHED_LOG_FORMAT=" + logFormat + " must be text or json");
+            System.exit(ExitStatus.INVALID_INPUT);
+        }
+        // gRPC logs through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -6,6 +6,7 @@ import io.gridshed.api.http.Route;
 import io.gridshed.api.log.LogRoutes;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.NodeMetrics;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.region.control.RegionControl;
@@ -74,6 +75,7 @@ public final class RegionNode implements AutoCloseable {
                 LogKind.READINGS.getLogName(),
                 readings.getResultsLog());
         routes.addAll(new LogRoutes(context, logs).createRoutes());
+        NodeMetrics.registerMetrics(context, logs);
         closer.register(HttpServer.start(context, logs, control::isTokenRevoked, routes)::close);
     }
 }

@@ -35,6 +35,18 @@ public final class DurableFiles {
         }
     }
 
+    /** Creates {@code target} with the subdirectories of {@code source}, and hard links to its files. */
+    public static void linkTree(Path source, Path target) throws IOException {
+        for (Path path : listTree(source)) {
+            Path link = target.resolve(source.relativize(path));
+            if (Files.isDirectory(path)) {
+                Files.createDirectories(link);
+            } else {
+                Files.createLink(link, path);
+            }
+        }
+    }
+
     /** Deletes {@code directory} and everything below it, if it exists. */
     public static void deleteTree(Path directory) throws IOException {
         if (Files.exists(directory)) {

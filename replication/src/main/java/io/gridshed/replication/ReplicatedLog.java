@@ -1,5 +1,6 @@
 package io.gridshed.replication;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,6 +50,16 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /** Replaces the group's members. New members must already be running, started on an empty directory. */
     CompletableFuture<Void> changeMembers(List<LogPeer> members);
+
+    /**
+     * Hard-links a snapshot with every entry committed before this call into the new {@code directory}, which must be on
+     * the replica's file system.
+     *
+     * @return a future of the snapshot's last index. It fails if the log keeps no snapshots.
+     */
+    default CompletableFuture<Long> exportSnapshot(Path directory) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("This log keeps no snapshots"));
+    }
 
     /** Stops this node's replica and fails its pending futures. */
     @Override

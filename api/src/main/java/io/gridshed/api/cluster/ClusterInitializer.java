@@ -13,8 +13,6 @@ import io.gridshed.replication.raft.RaftLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import java.util.List;
 
 /** Creates a new cluster: its configuration, its secrets, and the empty logs of every node. */
@@ -30,8 +28,7 @@ public final class ClusterInitializer {
             }
         }
         Files.createDirectories(directory.configFile().getParent());
-        SecretGenerator.generateSecrets(
-                secrets, config, Instant.ofEpochMilli(SystemTimeSource.INSTANCE.getEpochMillis()));
+        SecretGenerator.generateSecrets(secrets, config, SystemTimeSource.INSTANCE.getInstant());
         SecretGenerator.writeSecret(
                 secrets.getAdministratorTokenFile(), TokenAuthority.issueInitialToken(secrets) + "\n");
         for (String site : config.getSiteNames()) {
@@ -44,9 +41,7 @@ public final class ClusterInitializer {
     /** Creates the empty logs of one site's nodes. A node never does this by itself. */
     public static void createLogs(ClusterDirectory directory, ClusterConfig config, String site) throws IOException {
         for (NodeConfig node : config.getSiteNodes(site)) {
-            Path nodeDirectory = Files.createDirectories(
-                    directory.getNodeDirectory(node.id()),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Path nodeDirectory = ClusterDirectory.createPrivateDirectories(directory.getNodeDirectory(node.id()));
             for (LogKind kind : LogKind.getKinds(node)) {
                 RaftLog.createGroup(kind.getOptions(config, node, directory.getSecrets(), nodeDirectory));
             }

@@ -29,7 +29,7 @@ public record ClusterLayout(
         int nonVotersPerRegion,
         int readingIntervalS) {
     public static final String LOOPBACK_ADDRESS = "127.0.0.1";
-    private static final String WILDCARD_ADDRESS = "0.0.0.0";
+    public static final String WILDCARD_ADDRESS = "0.0.0.0";
 
     // Below the usual ephemeral ranges, so that an outgoing connection cannot take a port while its node restarts.
     private static final int MIN_RANDOM_PORT = 10_000;

@@ -89,6 +89,13 @@ public record ClusterConfig(
                         "unknown region '" + name + "'; expected one of " + getRegionNames()));
     }
 
+    /** Throws {@link InvalidInputException} unless {@code site} is the center or a region. */
+    public void checkSite(String site) {
+        if (!getSiteNames().contains(site)) {
+            throw new InvalidInputException("--site=" + site + " must be one of " + getSiteNames());
+        }
+    }
+
     public NodeConfig getNode(String id) {
         return nodes.stream()
                 .filter(node -> node.id().equals(id))

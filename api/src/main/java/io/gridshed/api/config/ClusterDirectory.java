@@ -5,6 +5,7 @@ import io.gridshed.api.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** The layout that {@code cluster init} writes: the configuration file, with secrets and node data beside it. */
 public record ClusterDirectory(Path configFile) {
@@ -35,6 +36,12 @@ public record ClusterDirectory(Path configFile) {
     /** Returns the directory that holds all durable state of a node. */
     public Path getNodeDirectory(String nodeId) {
         return resolve("nodes").resolve(nodeId);
+    }
+
+    /** Creates {@code directory} and its missing parents, accessible to their owner alone. */
+    public static Path createPrivateDirectories(Path directory) throws IOException {
+        return Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
     public Path resolve(String name) {

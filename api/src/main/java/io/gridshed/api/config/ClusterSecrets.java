@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The files in a cluster's secrets directory. Certificates are PEM; private keys are PKCS #8 in PEM. */
 public record ClusterSecrets(Path directory) {
@@ -45,6 +46,18 @@ public record ClusterSecrets(Path directory) {
     /** Returns the key with which an auditor checks result manifests. It is not secret. */
     public Path getResultsPublicKeyFile() {
         return directory.resolve("results-public.pem");
+    }
+
+    /** Returns the files that one node reads. */
+    public List<Path> listNodeFiles(String nodeId) {
+        return List.of(
+                getAuthorityCertificateFile(),
+                getNodeCertificateFile(nodeId),
+                getNodeKeyFile(nodeId),
+                getDeviceSecretFile(),
+                getTokenSecretFile(),
+                getResultsKeyFile(),
+                getResultsPublicKeyFile());
     }
 
     /** Reads the 32 bytes from which device keys are derived. */

@@ -1,6 +1,7 @@
 package io.gridshed.api.config;
 
 import com.google.common.net.InetAddresses;
+import io.gridshed.api.format.InvalidInputException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -8,18 +9,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -39,7 +41,6 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Generates a cluster's secrets. Every file is readable by its owner alone. */
 public final class SecretGenerator {
-    private static final X500Principal AUTHORITY_NAME = new X500Principal("CN=Gridshed cluster authority");
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
     private static final Duration NODE_VALIDITY = Duration.ofDays(825);
     /** Certificates are backdated, so that a node whose clock is behind accepts them. */
@@ -51,18 +52,9 @@ public final class SecretGenerator {
 
     /** Writes the certificate authority, a certificate per node, the device and token secrets and the results key. */
     public static void generateSecrets(ClusterSecrets secrets, ClusterConfig config, Instant now) throws IOException {
-        Files.createDirectories(
-                secrets.directory(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        ClusterDirectory.createPrivateDirectories(secrets.directory());
         try {
-            KeyPair authority = generateTlsKeyPair();
-            X509v3CertificateBuilder certificate = startCertificate(
-                            AUTHORITY_NAME, authority.getPublic(), now, AUTHORITY_VALIDITY)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            writeCertificate(secrets.getAuthorityCertificateFile(), certificate, authority.getPrivate());
-            writePrivateKey(secrets.getAuthorityKeyFile(), authority.getPrivate());
-
+            writeAuthority(secrets, "", now);
             KeyPair results = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
             writePrivateKey(secrets.getResultsKeyFile(), results.getPrivate());
             writePem(
@@ -79,12 +71,45 @@ public final class SecretGenerator {
         }
     }
 
+    /** Creates the authority that signs from now on. The present one stays trusted until it is retired. */
+    public static void addAuthority(ClusterSecrets secrets, Instant now) throws IOException {
+        Path file = secrets.getAuthorityCertificateFile();
+        if (KeyFiles.readCertificates(file).size() > 1) {
+            throw new InvalidInputException(file + " already has two authorities. Retire the previous one first.");
+        }
+        try {
+            writeAuthority(secrets, KeyFiles.readText(file) + "\n", now);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot generate an authority", e);
+        }
+    }
+
+    /** Stops trusting the previous authority. Refuses while a certificate of {@code nodes} depends on it. */
+    public static void retireAuthority(ClusterSecrets secrets, List<NodeConfig> nodes) throws IOException {
+        X509Certificate authority =
+                KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
+        for (NodeConfig node : nodes) {
+            Path file = secrets.getNodeCertificateFile(node.id());
+            if (!KeyFiles.readCertificates(file)
+                    .getFirst()
+                    .getIssuerX500Principal()
+                    .equals(authority.getSubjectX500Principal())) {
+                throw new InvalidInputException(
+                        file + " is signed by the previous authority. Run 'gridshed certificate issue' first.");
+            }
+        }
+        try {
+            writePem(secrets.getAuthorityCertificateFile(), "CERTIFICATE", authority.getEncoded());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot encode the authority's certificate", e);
+        }
+    }
+
     /** Writes a new key and certificate for {@code node}, replacing any earlier ones. */
     public static void issueNodeCertificate(ClusterSecrets secrets, NodeConfig node, Instant now) throws IOException {
         PrivateKey authorityKey = KeyFiles.readPrivateKey(secrets.getAuthorityKeyFile(), KeyFiles.TLS_KEY_ALGORITHM);
-        PublicKey authorityPublicKey = KeyFiles.readCertificates(secrets.getAuthorityCertificateFile())
-                .getFirst()
-                .getPublicKey();
+        X509Certificate authority =
+                KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
         GeneralName[] hostNames = Stream.of(node.host(), node.publicHost(), "localhost", "127.0.0.1")
                 .distinct()
                 .map(host -> new GeneralName(
@@ -94,16 +119,20 @@ public final class SecretGenerator {
         try {
             KeyPair keyPair = generateTlsKeyPair();
             X509v3CertificateBuilder certificate = startCertificate(
-                            new X500Principal("CN=" + node.id()), keyPair.getPublic(), now, NODE_VALIDITY)
+                            authority.getSubjectX500Principal(),
+                            new X500Principal("CN=" + node.id()),
+                            keyPair.getPublic(),
+                            now,
+                            NODE_VALIDITY)
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
-                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authorityPublicKey))
+                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostNames));
             writePrivateKey(secrets.getNodeKeyFile(node.id()), keyPair.getPrivate());
-            writeCertificate(secrets.getNodeCertificateFile(node.id()), certificate, authorityKey);
+            writeSecret(secrets.getNodeCertificateFile(node.id()), signCertificate(certificate, authorityKey));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot issue a certificate for node=" + node.id(), e);
         }
@@ -117,11 +146,27 @@ public final class SecretGenerator {
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
+    /** Each authority has its own name, so that a TLS library finds a certificate's issuer among several. */
+    private static void writeAuthority(ClusterSecrets secrets, String previousCertificates, Instant now)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        var name = new X500Principal(
+                "CN=Gridshed cluster authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
+        KeyPair authority = generateTlsKeyPair();
+        X509v3CertificateBuilder certificate = startCertificate(
+                        name, name, authority.getPublic(), now, AUTHORITY_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        writePrivateKey(secrets.getAuthorityKeyFile(), authority.getPrivate());
+        writeSecret(
+                secrets.getAuthorityCertificateFile(),
+                signCertificate(certificate, authority.getPrivate()) + previousCertificates);
+    }
+
     private static X509v3CertificateBuilder startCertificate(
-            X500Principal subject, PublicKey key, Instant now, Duration validity)
+            X500Principal issuer, X500Principal subject, PublicKey key, Instant now, Duration validity)
             throws IOException, GeneralSecurityException {
         return new JcaX509v3CertificateBuilder(
-                        AUTHORITY_NAME,
+                        issuer,
                         new BigInteger(127, RANDOM),
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(validity)),
@@ -139,10 +184,10 @@ public final class SecretGenerator {
         return generator.generateKeyPair();
     }
 
-    private static void writeCertificate(Path file, X509v3CertificateBuilder certificate, PrivateKey signingKey)
+    private static String signCertificate(X509v3CertificateBuilder certificate, PrivateKey signingKey)
             throws IOException, OperatorCreationException {
         var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey);
-        writePem(file, "CERTIFICATE", certificate.build(signer).getEncoded());
+        return formatPem("CERTIFICATE", certificate.build(signer).getEncoded());
     }
 
     private static void writePrivateKey(Path file, PrivateKey key) throws IOException {
@@ -156,10 +201,14 @@ public final class SecretGenerator {
     }
 
     private static void writePem(Path file, String type, byte[] content) throws IOException {
+        writeSecret(file, formatPem(type, content));
+    }
+
+    private static String formatPem(String type, byte[] content) throws IOException {
         var text = new StringWriter();
         try (var writer = new PemWriter(text)) {
             writer.writeObject(new PemObject(type, content));
         }
-        writeSecret(file, text.toString());
+        return text.toString();
     }
 }

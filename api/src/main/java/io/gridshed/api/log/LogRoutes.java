@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The routes that change the members or the leader of the answering node's logs.
+ * The routes that back up the answering node's logs, or change their members or leader.
  *
  * @param logs by {@link LogKind#getLogName}
  */
@@ -41,6 +41,7 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
 
     public List<Route> createRoutes() {
         return List.of(
+                new SnapshotArchives(context, logs).createRoute(),
                 Route.define("GET", MEMBERS_PATH, Role.VIEWER, "List the members of the site's logs")
                         .respondWithJson(Members.class, _ -> getMembers()),
                 Route.define("PUT", MEMBERS_PATH, Role.ADMINISTRATOR, "Replace the members of the site's logs")

@@ -1,6 +1,7 @@
 package io.gridshed.api.node;
 
 import io.gridshed.core.time.TimeSource;
+import java.time.Instant;
 
 /** The operating system's clocks. Server code reads the wall clock nowhere else. */
 public final class SystemTimeSource implements TimeSource {
@@ -11,6 +12,10 @@ public final class SystemTimeSource implements TimeSource {
     @Override
     public long getEpochMillis() {
         return System.currentTimeMillis();
+    }
+
+    public Instant getInstant() {
+        return Instant.ofEpochMilli(getEpochMillis());
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.replication.StateMachine;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -84,6 +86,11 @@ public final class CenterStateMachine implements StateMachine {
         }
         read(_ -> state = restored);
         signalChange();
+    }
+
+    /** See {@link CenterState#recoverFromCells}. No log may be driving this instance. */
+    public void recoverFromCells(Map<String, RegionStateMachine> cellStates, long nowMillis, String auditDetail) {
+        state.recoverFromCells(cellStates, nowMillis, auditDetail);
     }
 
     /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */

@@ -34,7 +34,7 @@ final class CellSupervisor {
     void inspectCell() {
         RegionStatus status = fetchStatus();
         if (replica.isLeader() && status.getEpoch() == 0 && !status.getCellId().isEmpty()) {
-            assignEpoch(status.getCellId());
+            assignEpoch(status.getCellId(), status.getIsRestored());
         }
         replica.signalChange();
         CellRecord cell = getCell();
@@ -83,8 +83,8 @@ final class CellSupervisor {
     }
 
     /** Does nothing for a cell that replaces another, until an operator has requested the rebuild. */
-    private void assignEpoch(String cellId) {
-        if (getCell().getCellId().isEmpty()) {
+    private void assignEpoch(String cellId, boolean isRestored) {
+        if (getCell().getCellId().isEmpty() && !isRestored) {
             replica.append(CenterEntry.newBuilder().setRegisterCell(identifyCell(cellId)));
         }
         CellRecord cell = getCell();

@@ -13,15 +13,19 @@ import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +71,15 @@ public final class CenterResults implements AutoCloseable {
                 .acceptJson(ResultRequest.class)
                 .respondWithJson(ResultVersion.class, this::requestVersion));
         return routes;
+    }
+
+    /** Returns, by event, the newest version of {@code region} that the center lists. */
+    public Map<String, Integer> listRegionalVersions(String region) {
+        versions.log().awaitBarrier();
+        return versions.streamNewestVersions("")
+                .flatMap(version -> version.regions().stream().map(PublishedManifest::manifest))
+                .filter(manifest -> manifest.region().equals(region))
+                .collect(Collectors.toMap(RegionalManifest::eventId, RegionalManifest::version));
     }
 
     @Override

@@ -33,11 +33,14 @@ import io.gridshed.center.service.DeviceService;
 import io.gridshed.center.service.EventService;
 import io.gridshed.center.service.ExemptionService;
 import io.gridshed.center.service.ProgramService;
+import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Maps the center's services to HTTP routes, and sets the role that each requires. */
@@ -239,16 +242,28 @@ public final class CenterRoutes {
                                                 request.getBooleanQueryParameter("newest_first"))),
                 Route.define("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
                         .respondWithJson(
-                                ClusterHealth.class, _ -> services.regions().getHealth()),
-                Route.define(
-                                "POST",
-                                "/v1/regions/{region}/rebuild",
-                                Role.ADMINISTRATOR,
-                                "Rebuild a region's empty cell under a new epoch")
-                        .respondWithJson(
-                                OperationResponse.class,
-                                request -> services.regions()
-                                        .rebuildCell(getCaller(request), request.getPathParameter("region"))));
+                                ClusterHealth.class, _ -> services.regions().getHealth()));
+    }
+
+    /** @param listResultVersions returns, by event, a region's newest result version that the center lists */
+    public static Route createRebuildRoute(
+            RegionService regions, Function<String, Map<String, Integer>> listResultVersions) {
+        return Route.define(
+                        "POST",
+                        "/v1/regions/{region}/rebuild",
+                        Role.ADMINISTRATOR,
+                        "Rebuild a region's empty or restored cell under a new epoch")
+                .addQueryParameter(
+                        "exemptions_reconciled",
+                        "Required for a restored cell: true if the center has every exemption made since the backup.")
+                .respondWithJson(OperationResponse.class, request -> {
+                    String region = request.getPathParameter("region");
+                    return regions.rebuildCell(
+                            getCaller(request),
+                            region,
+                            request.getBooleanQueryParameter("exemptions_reconciled"),
+                            listResultVersions.apply(region));
+                });
     }
 
     private static void importDevices(DeviceImporter importer, Request request, OutputStream output)

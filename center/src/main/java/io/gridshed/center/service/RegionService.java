@@ -15,6 +15,7 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.Refusal;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -73,19 +74,33 @@ public final class RegionService {
     }
 
     /**
-     * Gives the region's new, empty cell a new epoch and the center's copy of its registry. The caller asserts that every
-     * node of the previous cell is retired.
+     * Gives the region's new cell, empty or restored, a new epoch and the center's copy of its registry. The caller
+     * asserts that every node of the previous cell is retired.
+     *
+     * @param areExemptionsReconciled the caller's statement, required for a restored cell, that the center has every
+     *     exemption that was made since the backup
+     * @param listedResultVersions by event, the region's newest result version at the center
      */
-    public OperationResponse rebuildCell(Caller caller, String region) {
+    public OperationResponse rebuildCell(
+            Caller caller, String region, boolean areExemptionsReconciled, Map<String, Integer> listedResultVersions) {
         RegionLink link = links.getLink(region);
         Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
             RegionStatus status = link.fetchStatus();
-            if (status.getEpoch() == 0) {
-                operation.getRebuildCellBuilder().setRegion(region).setCellId(status.getCellId());
+            if (status.getEpoch() == 0 && status.getIsRestored() && !areExemptionsReconciled) {
+                operation.setRefusal(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFLICT,
+                        "The cell of region=" + region + " comes from a backup. Add each later exemption that"
+                                + " 'gridshed exemption list' lacks, then pass --exemptions-reconciled"));
+            } else if (status.getEpoch() == 0) {
+                operation
+                        .getRebuildCellBuilder()
+                        .setRegion(region)
+                        .setCellId(status.getCellId())
+                        .putAllListedResultVersions(listedResultVersions);
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,
-                        "Only an empty cell can be rebuilt, but the cell of region=%s has epoch=%d"
+                        "Only an empty or restored cell can be rebuilt, but the cell of region=%s has epoch=%d"
                                 .formatted(region, status.getEpoch())));
             }
         });
@@ -93,7 +108,7 @@ public final class RegionService {
     }
 
     private static RegionState classifyCell(RegionStatus status, CellRecord cell) {
-        boolean isFirstCell = cell.getCellId().isEmpty() && status.getEpoch() == 0;
+        boolean isFirstCell = cell.getCellId().isEmpty() && status.getEpoch() == 0 && !status.getIsRestored();
         if (!isFirstCell && !status.getCellId().equals(cell.getCellId())) {
             return RegionState.NEEDS_REBUILD;
         }

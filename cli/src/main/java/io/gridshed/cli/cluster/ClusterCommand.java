@@ -6,5 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
         name = "cluster",
         description = "Create a cluster, and start, inspect or stop its processes on this machine.",
-        subcommands = {InitCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class})
+        subcommands = {
+            InitCommand.class,
+            UpCommand.class,
+            StatusCommand.class,
+            DownCommand.class,
+            BundleCommand.class,
+            AddNodeCommand.class
+        })
 public final class ClusterCommand {}

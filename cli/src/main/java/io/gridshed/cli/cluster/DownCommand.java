@@ -1,7 +1,9 @@
 package io.gridshed.cli.cluster;
 
 import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import java.util.List;
@@ -19,12 +21,16 @@ final class DownCommand implements Callable<Integer> {
     @Mixin
     private DataDirectoryOption dataDirectory;
 
+    @Mixin
+    private NodeSelection selection;
+
     @Override
     public Integer call() {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
-        List<String> nodeIds = directory.readConfig().getNodeIds();
-        var processes = new NodeProcesses(directory, nodeIds.size());
-        List<String> runningNodeIds = nodeIds.stream()
+        ClusterConfig config = directory.readConfig();
+        var processes = new NodeProcesses(directory, config.nodes().size());
+        List<String> runningNodeIds = selection.selectNodes(config).stream()
+                .map(NodeConfig::id)
                 .filter(id -> processes.findProcess(id).isPresent())
                 .toList();
         processes.stopNodes(runningNodeIds);

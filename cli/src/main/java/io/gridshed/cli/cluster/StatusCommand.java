@@ -2,6 +2,7 @@ package io.gridshed.cli.cluster;
 
 import io.gridshed.api.cluster.ClusterMonitor;
 import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.cluster.Polling;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.NodeConfig;
@@ -12,6 +13,7 @@ import io.gridshed.cli.common.ExitStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +45,12 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private DataDirectoryOption dataDirectory;
 
+    @Mixin
+    private NodeSelection selection;
+
+    @Option(names = "--wait", paramLabel = "SECONDS", description = "Wait this long for the nodes to be ready.")
+    private int waitSeconds;
+
     @Option(names = "--json", description = "Print JSON.")
     private boolean isJson;
 
@@ -53,8 +61,18 @@ final class StatusCommand implements Callable<Integer> {
         var processes = new NodeProcesses(directory, config.nodes().size());
         List<NodeStatus> statuses;
         try (var monitor = new ClusterMonitor(directory, config)) {
-            Map<String, NodeInfo> answers = monitor.getNodes(config.getNodeIds());
-            statuses = config.nodes().stream()
+            List<NodeConfig> nodes = selection.selectNodes(config);
+            List<String> nodeIds = nodes.stream().map(NodeConfig::id).toList();
+            if (waitSeconds > 0) {
+                Polling.waitUntil(
+                        Duration.ofSeconds(waitSeconds),
+                        () -> monitor.getNodes(nodeIds).values().stream()
+                                        .filter(NodeInfo::isReady)
+                                        .count()
+                                == nodeIds.size());
+            }
+            Map<String, NodeInfo> answers = monitor.getNodes(nodeIds);
+            statuses = nodes.stream()
                     .map(node -> createStatus(node, answers.get(node.id()), processes))
                     .toList();
         }

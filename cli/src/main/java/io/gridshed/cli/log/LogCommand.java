@@ -40,9 +40,7 @@ public final class LogCommand {
                     String site) {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
-        if (!config.getSiteNames().contains(site)) {
-            throw new InvalidInputException("--site=" + site + " must be one of " + config.getSiteNames());
-        }
+        config.checkSite(site);
         List<NodeConfig> nodes = config.getSiteNodes(site);
         getErr().println("Waiting for the new members to catch up");
         ApiRequest request = ApiRequest.of("PUT", LogRoutes.MEMBERS_PATH)

@@ -70,8 +70,7 @@ public final class ConnectionOptions {
             return urls;
         }
         ClusterConfig config = directory.readConfig();
-        Checks.checkInput(
-                config.getSiteNames().contains(site), "--site=" + site + " must be one of " + config.getSiteNames());
+        config.checkSite(site);
         return config.getSiteNodes(site).stream()
                 .map(NodeConfig::getOperatorUri)
                 .toList();

@@ -101,7 +101,7 @@ public final class RegionCommand {
 
     @Command(
             name = "rebuild",
-            description = "Give a region's new, empty cell a new epoch, its devices and its exemptions.")
+            description = "Give a region's empty or restored cell a new epoch, its devices and its exemptions.")
     static final class Rebuild extends ChangeCommand {
         @Parameters(paramLabel = "REGION")
         private String region = "";
@@ -111,12 +111,21 @@ public final class RegionCommand {
                 description = "Required: states that no node of the previous cell runs, or can start again.")
         private boolean areOldNodesRetired;
 
+        @Option(
+                names = "--exemptions-reconciled",
+                description =
+                        "Required for a restored cell: states that the center has every exemption made since the backup.")
+        private boolean areExemptionsReconciled;
+
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
             Checks.checkInput(
                     areOldNodesRetired,
                     "Stop and erase every node of the previous cell, then pass --old-nodes-retired");
-            return client.sendChange(idempotencyKey, ApiRequest.of("POST", "/v1/regions/{}/rebuild", region));
+            return client.sendChange(
+                    idempotencyKey,
+                    ApiRequest.of("POST", "/v1/regions/{}/rebuild", region)
+                            .withQuery("exemptions_reconciled", areExemptionsReconciled));
         }
     }
 }

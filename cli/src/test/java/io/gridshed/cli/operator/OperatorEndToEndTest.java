@@ -20,6 +20,7 @@ import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,6 +96,25 @@ class OperatorEndToEndTest {
         JsonNode status = cluster.runCurl("/v1/events/curl", "-H", token).parseJson();
         assertThat(status.at("/event/target_mw").asDouble()).isEqualTo(1);
         assertThat(status.findValuesAsText("state")).containsExactly("cancelled", "cancelled", "cancelled");
+    }
+
+    @Test
+    void exportsEveryMetricThatAnAlertRuleUses() throws IOException {
+        var metrics = new StringBuilder();
+        for (String site : List.of(ClusterConfig.CENTER, "north")) {
+            try (var client = OperatorClient.connect(cluster.directory, site)) {
+                client.getNode();
+                metrics.append(new String(
+                        client.openResponse(ApiRequest.of("GET", "/metrics")).readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+        List<String> names = Pattern.compile("\\b(gridshed|jvm|process|disk)_\\w+")
+                .matcher(Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml")))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+
+        assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[{ ]"));
     }
 
     @Test
@@ -294,7 +316,7 @@ class OperatorEndToEndTest {
         cluster.runForJson("device opt-out r1");
         long oldEpoch = cluster.runForJson("device show r1").at("/live/epoch").asLong();
         assertThat(cluster.runCli("region rebuild north --old-nodes-retired").out())
-                .contains("Only an empty cell");
+                .contains("Only an empty or restored cell");
         assertThat(cluster.runCli("region init-cell north").exitStatus()).isEqualTo(2);
         cluster.stopSite("north");
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory("north-1"));

@@ -47,6 +47,14 @@ public final class AuditLog {
         return Hashing.sha256().hashString(netstrings, UTF_8).toString();
     }
 
+    /** Returns whether a record has the site, request and time of {@code action}. This scans the log. */
+    boolean containsAction(AuditRecord.Builder action) {
+        return records.stream()
+                .anyMatch(record -> record.getTimeMillis() == action.getTimeMillis()
+                        && record.getRequestId().equals(action.getRequestId())
+                        && record.getSite().equals(action.getSite()));
+    }
+
     void appendRecord(AuditRecord.Builder record) {
         record.setSequence(records.size() + 1L);
         String previousHash = records.isEmpty() ? "" : records.getLast().getHash();

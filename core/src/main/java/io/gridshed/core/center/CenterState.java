@@ -17,6 +17,7 @@ import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
@@ -165,6 +166,23 @@ public final class CenterState {
         }
     }
 
+    /**
+     * Brings the state of a backup up to date with the regions' cells, before a new log starts from it.
+     *
+     * @param cellStates by region: the present state of each surviving cell, and the backup of each lost one
+     * @param nowMillis the present time, above which the new epochs and sequences lie
+     */
+    public void recoverFromCells(Map<String, RegionStateMachine> cellStates, long nowMillis, String auditDetail) {
+        cellStates.keySet().forEach(this::addRegion);
+        new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates);
+        auditLog.appendRecord(AuditRecord.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setSite(CENTER_SITE)
+                .setPrincipal(CenterRecovery.PRINCIPAL)
+                .setAction("restore_backup")
+                .setDetail(auditDetail));
+    }
+
     private Decision decideOnce(OperatorRequest request, long nowMillis) {
         Decision earlier = decisions.get(request.getRequestId());
         if (earlier != null) {
@@ -239,7 +257,11 @@ public final class CenterState {
         enrollment.sendAllDevices(region);
         restrictions.sendAllRestrictions(region);
         outbox.addChange(
-                region, requestId, RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
+                region,
+                requestId,
+                RegistryChange.newBuilder()
+                        .setFinishRebuild(FinishRebuild.newBuilder()
+                                .putAllListedResultVersions(cell.getListedResultVersionsMap())));
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
     }
@@ -293,7 +315,10 @@ public final class CenterState {
             }
             case ACTION_NOT_SET -> audit.setAction("unknown");
         }
-        auditLog.appendRecord(audit);
+        // A cell that was restored from a backup lists the actions of its predecessor again.
+        if (!auditLog.containsAction(audit)) {
+            auditLog.appendRecord(audit);
+        }
     }
 
     private static RestrictionRecord.Builder createRestrictionRecord(

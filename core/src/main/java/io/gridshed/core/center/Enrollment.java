@@ -165,6 +165,38 @@ final class Enrollment {
         sendEnrollment(region, "", directory.findOwnedDevices(region));
     }
 
+    /** Records that {@code region} holds {@code device}, which a cell has reported. Returns its directory index. */
+    int recoverDevice(DeviceRecord device, String region) {
+        int index = directory.findDeviceIndex(device.getDeviceId());
+        if (index == DeviceIdTable.NOT_FOUND) {
+            return directory.addDevice(device, region);
+        }
+        directory.updateAttributes(index, device);
+        directory.setOwner(index, region);
+        removedDevices.remove(device.getDeviceId());
+        return index;
+    }
+
+    /** Takes the second step for devices that {@code source} has released. An empty destination is a removal. */
+    void recoverRelease(String source, String destination, List<TransferRecord> records) {
+        List<TransferRecord> reduced = new ArrayList<>();
+        for (TransferRecord record : records) {
+            int index = recoverDevice(record.getDevice(), source);
+            reduced.add(record.toBuilder()
+                    .clearRestrictions()
+                    .setDevice(DeviceRecord.newBuilder()
+                            .setDeviceId(record.getDevice().getDeviceId()))
+                    .build());
+            if (destination.isEmpty()) {
+                directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_REMOVED, "");
+                putRemovedDevice(reduced.getLast());
+            }
+        }
+        if (!destination.isEmpty()) {
+            Lists.partition(reduced, MAX_ITEM_DEVICE_COUNT).forEach(chunk -> sendAdoption(destination, "", chunk));
+        }
+    }
+
     /** Builds the message for {@code item} from the newest records and restrictions. */
     RegistryChange createChange(OutboxItem item) {
         RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());

@@ -2,6 +2,8 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
@@ -83,9 +85,10 @@ public final class RestrictionTable {
             return;
         } else {
             RestrictionRecord.Builder merged = existing.toBuilder();
+            Restriction known = existing.getRestriction();
             merged.getRestrictionBuilder()
-                    .addAllDeviceIds(restriction.getDeviceIdsList())
-                    .addAllHomeIds(restriction.getHomeIdsList());
+                    .addAllDeviceIds(findNewIds(restriction.getDeviceIdsList(), known.getDeviceIdsList()))
+                    .addAllHomeIds(findNewIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
             putRestriction(merged.build());
         }
         for (String region : cells.getRegions()) {
@@ -118,12 +121,18 @@ public final class RestrictionTable {
                 .build();
     }
 
-    /** Sends every restriction in force to a cell that has none. */
+    /** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */
     void sendAllRestrictions(String region) {
+        RemoveRestrictions.Builder removals = RemoveRestrictions.newBuilder();
         for (RestrictionRecord record : records.values()) {
-            if (!record.getIsRemoved()) {
+            if (record.getIsRemoved()) {
+                removals.addRestrictionIds(record.getRestriction().getRestrictionId());
+            } else {
                 sendRestriction(record.getRestriction(), region, "");
             }
+        }
+        if (removals.getRestrictionIdsCount() > 0) {
+            outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
         }
     }
 
@@ -174,6 +183,10 @@ public final class RestrictionTable {
                 .filter(index -> !directory.isRemoved(index))
                 .forEach(index -> regions.add(directory.getRegion(index)));
         return regions;
+    }
+
+    private static Set<String> findNewIds(List<String> ids, List<String> knownIds) {
+        return Sets.difference(ImmutableSet.copyOf(ids), ImmutableSet.copyOf(knownIds));
     }
 
     private IntStream findDevices(Restriction restriction) {

@@ -13,7 +13,9 @@ import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Rejection;
@@ -75,6 +77,33 @@ public final class RegionStateMachine implements RegionState {
         notifyListeners(RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), getEvents());
     }
 
+    /**
+     * Turns the state of a backup into that of a new cell, which has no identifier or epoch and dispatches nothing until
+     * it has been rebuilt. Unfinished events are cancelled as of the backup, because their later rounds are lost.
+     *
+     * @param logIndex above the backup's last index. The new log continues after it.
+     */
+    public void detachFromCell(long logIndex) {
+        LocalAction.Builder cancel = LocalAction.newBuilder()
+                .setRequestId("restore-" + getEpoch() + "-" + logIndex)
+                .setPrincipal("restore")
+                .setReason("The cell was restored from a backup")
+                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true));
+        data.header = data.header.toBuilder()
+                .clearCellId()
+                .clearEpoch()
+                .clearLastCenterSequence()
+                .setIsRebuilding(true)
+                .setIsRestored(true)
+                .build();
+        if (!data.events.getUnfinishedEvents().isEmpty()) {
+            ControlResult result = applyEntry(
+                    logIndex,
+                    createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
+            checkState(result.getRejection() == Rejection.REJECTION_NONE, "Cannot cancel: %s", result.getDetail());
+        }
+    }
+
     /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
     public boolean isWorkDue(long timeMillis) {
         RegionData currentData = data;
@@ -133,6 +162,11 @@ public final class RegionStateMachine implements RegionState {
     @Override
     public Program getProgram(String name) {
         return data.programs.getProgram(name);
+    }
+
+    @Override
+    public int getListedResultVersion(String eventId) {
+        return data.header.getListedResultVersionsOrDefault(eventId, 0);
     }
 
     @Override

@@ -5,12 +5,15 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.region.proto.SetKeyGenerations;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
+import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the center's ordered registry changes, each at most once. */
@@ -47,11 +50,14 @@ final class RegistryChangeApplier {
         var enrollment = new EnrollmentApplier(data, context);
         switch (change.getChangeCase()) {
             case SET_EPOCH -> result.mergeFrom(setEpoch(change.getSetEpoch()));
-            case FINISH_REBUILD ->
-                data.header = data.header.toBuilder().setIsRebuilding(false).build();
-            case ENROLL_DEVICES ->
+            case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
+            case ENROLL_DEVICES -> {
+                List<DeviceRecord> devices = change.getEnrollDevices().getDevicesList();
                 result.mergeFrom(
-                        enrollment.enrollDevices(change.getEnrollDevices().getDevicesList()));
+                        data.header.getIsRestored()
+                                ? new RestoreApplier(data, context).confirmDevices(devices)
+                                : enrollment.enrollDevices(devices));
+            }
             case RELEASE_DEVICES -> {
                 enrollment.releaseOwnership(change.getReleaseDevices(), result);
                 enrollment.addTransferRecords(change.getReleaseDevices(), result);
@@ -84,7 +90,7 @@ final class RegistryChangeApplier {
                 .setEpoch(request.getEpoch())
                 .setIsRebuilding(request.getIsRebuild() || data.header.getIsRebuilding())
                 .build();
-        if (request.getIsRebuild()) {
+        if (request.getIsRebuild() && !data.header.getIsRestored()) {
             // The devices may hold commands from entries that this log has lost. The new epoch supersedes them all.
             EntryContext rebuild = context.withEpoch(request.getEpoch());
             RoaringBitmap idle = data.devices.findOwnedDevices(_ -> true);
@@ -93,6 +99,17 @@ final class RegistryChangeApplier {
                     idle, rebuild.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
         }
         return context.createResult().build();
+    }
+
+    private void finishRebuild(FinishRebuild request) {
+        if (data.header.getIsRestored()) {
+            new RestoreApplier(data, context).releaseUnconfirmedDevices();
+        }
+        data.header = data.header.toBuilder()
+                .clearIsRebuilding()
+                .clearIsRestored()
+                .putAllListedResultVersions(request.getListedResultVersionsMap())
+                .build();
     }
 
     private ControlResult adoptDevices(AdoptDevices adoption) {

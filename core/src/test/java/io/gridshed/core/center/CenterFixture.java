@@ -21,6 +21,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import java.util.HashMap;
@@ -54,6 +55,22 @@ final class CenterFixture {
         cells.put(region, new RegionStateMachine());
         applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setInitializeCellId(cellId));
         return CellIdentity.newBuilder().setRegion(region).setCellId(cellId).build();
+    }
+
+    /** Replaces the region's cell with one restored from {@code backup}, without telling the center. */
+    CellIdentity restoreCell(String region, List<SnapshotPart> backup) {
+        RegionStateMachine cell = loadCell(backup);
+        cell.detachFromCell(cell.getAppliedIndex() + 1);
+        cells.put(region, loadCell(cell.captureSnapshot().toList()));
+        String cellId = "restored-" + ++requestCount;
+        applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setInitializeCellId(cellId));
+        return CellIdentity.newBuilder().setRegion(region).setCellId(cellId).build();
+    }
+
+    static RegionStateMachine loadCell(List<SnapshotPart> parts) {
+        var cell = new RegionStateMachine();
+        cell.restoreSnapshot(parts.iterator());
+        return cell;
     }
 
     void sendEpoch(String region) {

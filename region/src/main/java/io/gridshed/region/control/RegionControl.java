@@ -10,6 +10,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.raft.RaftLog;
 import io.grpc.BindableService;
@@ -110,7 +111,12 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> startReadBarrier() {
-        return control.startReadBarrier();
+        // Without a barrier the gateway answers no device, and the verifier publishes nothing.
+        return control.startReadBarrier().thenRun(() -> {
+            if (state.getHeader().getIsRestored()) {
+                throw new LogUnavailableException("The cell was restored from a backup, and has not been rebuilt");
+            }
+        });
     }
 
     @Override

@@ -65,6 +65,7 @@ public final class StatusReader {
                 .setCellId(header.getCellId())
                 .setEpoch(header.getEpoch())
                 .setIsRebuilding(header.getIsRebuilding())
+                .setIsRestored(header.getIsRestored())
                 .setLastCenterSequence(header.getLastCenterSequence())
                 .setLastLocalActionSequence(state.getLastAuditSequence())
                 .setAppliedIndex(header.getAppliedIndex())

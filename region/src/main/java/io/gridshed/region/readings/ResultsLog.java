@@ -6,6 +6,7 @@ import io.gridshed.replication.LeadershipListener;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +38,11 @@ record ResultsLog(ReplicatedLog readingsLog) implements ReplicatedLog {
     @Override
     public void addLeadershipListener(LeadershipListener listener) {
         readingsLog.addLeadershipListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<Long> exportSnapshot(Path directory) {
+        return readingsLog.exportSnapshot(directory);
     }
 
     @Override

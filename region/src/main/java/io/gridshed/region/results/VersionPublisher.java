@@ -78,7 +78,14 @@ final class VersionPublisher implements AutoCloseable {
 
     /** Returns whether this node may publish. Two publishers would be safe, but would discard each other's attempts. */
     boolean canPublish() {
-        return log.getStatus().isLeader() && control.isClockValid();
+        return log.getStatus().isLeader()
+                && control.isClockValid()
+                && control.getState().isDispatchEnabled();
+    }
+
+    /** Returns whether the event's next version would get a number that a previous cell has already published. */
+    boolean hasLostVersions(String eventId) {
+        return store.getVersions(eventId).size() < control.getState().getListedResultVersion(eventId);
     }
 
     /**
@@ -98,6 +105,16 @@ final class VersionPublisher implements AutoCloseable {
         try {
             control.startReadBarrier().join();
             log.readBarrier().join();
+            if (hasLostVersions(eventId)) {
+                throw Status.FAILED_PRECONDITION
+                        .withDescription(
+                                "region=%s lost version=%d of event_id=%s and its readings in a rebuild, so that version stays the newest"
+                                        .formatted(
+                                                region.name(),
+                                                control.getState().getListedResultVersion(eventId),
+                                                eventId))
+                        .asRuntimeException();
+            }
             return runAttempt(eventId, method, reason);
         } finally {
             attemptLock.unlock();

@@ -47,7 +47,7 @@ final class VersionScheduler {
 
     void publishDueVersions() {
         for (RegionEvent event : control.getState().getEvents()) {
-            if (event.isRunning() || !publisher.canPublish()) {
+            if (event.isRunning() || !publisher.canPublish() || publisher.hasLostVersions(event.getEventId())) {
                 continue;
             }
             long nowMillis = control.getRegionTimeMillis();

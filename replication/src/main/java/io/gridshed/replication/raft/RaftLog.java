@@ -2,10 +2,12 @@ package io.gridshed.replication.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.Leadership;
 import io.gridshed.replication.LeadershipListener;
 import io.gridshed.replication.LogOptions;
@@ -17,6 +19,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +34,10 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.util.SizeInBytes;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +47,7 @@ public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(30);
     private static final long NOT_LEADING = -1;
 
     private final LogOptions options;
@@ -51,6 +58,7 @@ public final class RaftLog implements ReplicatedLog {
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final ProposalTracker proposals;
+    private final SnapshotStore snapshots;
     private final StateMachineAdapter adapter;
     private final GuardedTransport transport;
     private final RaftServer server;
@@ -77,16 +85,34 @@ public final class RaftLog implements ReplicatedLog {
      */
     public static void createGroup(LogOptions options) {
         try {
-            ReplicaDirectory directory = openDirectory(options);
-            checkArgument(
-                    MoreFiles.listFiles(directory.getRoot()).isEmpty(),
-                    "Cannot create log %s: directory=%s is not empty",
-                    options.groupName(),
-                    options.directory());
-            directory.markInitialized();
+            openEmptyDirectory(options).markInitialized();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * Like {@link #createGroup}, for a group that starts from {@code snapshot} and continues after {@code lastIndex}.
+     * Every founding member needs the same arguments.
+     *
+     * @param term above every term of the group that this one replaces, so that none of its nodes can win an election
+     */
+    public static void restoreGroup(LogOptions options, long term, long lastIndex, StateMachine.Snapshot snapshot)
+            throws IOException {
+        ReplicaDirectory directory = openEmptyDirectory(options);
+        try (RaftStorage storage = RaftStorage.newBuilder()
+                .setDirectory(directory.getGroupDirectory().toFile())
+                .setOption(RaftStorage.StartupOption.FORMAT)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .build()) {
+            storage.initialize();
+            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
+            var snapshots = new SnapshotStore(directory.getGroupDirectory());
+            snapshots.init(storage);
+            snapshots.write(TermIndex.valueOf(term, lastIndex), snapshot);
+        }
+        DurableFiles.syncTree(directory.getRoot());
+        directory.markInitialized();
     }
 
     /**
@@ -138,7 +164,7 @@ public final class RaftLog implements ReplicatedLog {
                 .daemon()
                 .unstarted(this::catchUp);
         proposals = new ProposalTracker(options.groupName(), options.tuning().appendTimeout());
-        var snapshots = new SnapshotStore(directory.getGroupDirectory());
+        snapshots = new SnapshotStore(directory.getGroupDirectory());
         adapter =
                 new StateMachineAdapter(stateMachine, options, directory, snapshots, proposals, new AdapterListener());
 
@@ -240,6 +266,31 @@ public final class RaftLog implements ReplicatedLog {
                 .map(leader -> peers.changeMembers(leader, members))
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new LogUnavailableException("Log " + options.groupName() + " has no leader")));
+    }
+
+    @Override
+    public CompletableFuture<Long> exportSnapshot(Path exportDirectory) {
+        return readBarrier().thenApplyAsync(index -> writeExport(index, exportDirectory), Thread::startVirtualThread);
+    }
+
+    private long writeExport(long minimumIndex, Path exportDirectory) {
+        var sinceStart = Stopwatch.createStarted();
+        while (snapshots.getLastEntry().getIndex() < minimumIndex) {
+            if (isStopped.get() || sinceStart.elapsed().compareTo(EXPORT_TIMEOUT) > 0) {
+                throw new LogUnavailableException("Log " + options.groupName() + " has written no snapshot");
+            }
+            if (adapter.getStartedSnapshotIndex() < minimumIndex) {
+                // Only the apply thread may capture a snapshot, and it runs only for an entry.
+                adapter.requestSnapshot();
+                propose(null).join();
+            }
+            Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
+        }
+        try {
+            return snapshots.exportTo(exportDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -372,6 +423,16 @@ public final class RaftLog implements ReplicatedLog {
 
     private static ReplicaDirectory openDirectory(LogOptions options) throws IOException {
         return new ReplicaDirectory(options.directory(), options.groupName(), options.nodeId());
+    }
+
+    private static ReplicaDirectory openEmptyDirectory(LogOptions options) throws IOException {
+        ReplicaDirectory directory = openDirectory(options);
+        checkArgument(
+                MoreFiles.listFiles(directory.getRoot()).isEmpty(),
+                "Cannot create log %s: directory=%s is not empty",
+                options.groupName(),
+                options.directory());
+        return directory;
     }
 
     /** Returns an executor that discards tasks once it is shut down; their futures end by timeout or on close. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -120,16 +121,22 @@ final class SnapshotStore implements StateMachineStorage {
         if (snapshot == null) {
             return TermIndex.INITIAL_VALUE;
         }
-        for (SnapshotManifest.File expected : snapshot.manifest().getFilesList()) {
-            Path path = resolveFile(snapshot.directory(), expected);
-            if (!describeFile(path, expected.getPath()).equals(expected)) {
-                throw new IOException("Snapshot file " + path + " does not match its checksum");
-            }
-        }
+        verifyFiles(snapshot.manifest(), snapshot.directory().resolve(DATA_DIRECTORY));
         stateMachine.restoreSnapshot(
                 Files.createDirectories(snapshot.directory().resolve(DATA_DIRECTORY)));
         deleteOlderSnapshots();
         return snapshot.info().getTermIndex();
+    }
+
+    /** Hard-links the newest snapshot's data into {@code directory}, verifies it, and returns its last index. */
+    long exportTo(Path directory) throws IOException {
+        Published snapshot;
+        synchronized (this) {
+            snapshot = Objects.requireNonNull(latest);
+            DurableFiles.linkTree(snapshot.directory().resolve(DATA_DIRECTORY), directory);
+        }
+        verifyFiles(snapshot.manifest(), directory);
+        return snapshot.manifest().getIndex();
     }
 
     /** Syncs a completely received snapshot, which Ratis does not do before it discards the log. */
@@ -221,6 +228,15 @@ final class SnapshotStore implements StateMachineStorage {
         files.add(new FileInfo(manifestFile, null));
         return new Published(
                 directory, manifest, new FileListSnapshotInfo(files, manifest.getTerm(), manifest.getIndex()));
+    }
+
+    private static void verifyFiles(SnapshotManifest manifest, Path dataDirectory) throws IOException {
+        for (SnapshotManifest.File expected : manifest.getFilesList()) {
+            Path path = dataDirectory.resolve(expected.getPath());
+            if (!describeFile(path, expected.getPath()).equals(expected)) {
+                throw new IOException("Snapshot file " + path + " does not match its checksum");
+            }
+        }
     }
 
     private static int computeChecksum(SnapshotManifest manifest) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -33,6 +34,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final AppliedPosition appliedPosition = new AppliedPosition();
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
+    private final AtomicBoolean isSnapshotRequested = new AtomicBoolean();
+    private volatile long startedSnapshotIndex;
     private long entryCountSinceSnapshot;
     private long bytesSinceSnapshot;
 
@@ -62,6 +65,16 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     AppliedPosition getAppliedPosition() {
         return appliedPosition;
+    }
+
+    /** Makes the next entry start a snapshot, unless one is being written or sent. */
+    void requestSnapshot() {
+        isSnapshotRequested.set(true);
+    }
+
+    /** Returns the last index of the newest snapshot that is written or being written. */
+    long getStartedSnapshotIndex() {
+        return Math.max(startedSnapshotIndex, snapshots.getLastEntry().getIndex());
     }
 
     @Override
@@ -115,14 +128,17 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     private void startSnapshotIfDue() {
-        boolean isDue = entryCountSinceSnapshot >= options.tuning().snapshotEntryCount()
+        boolean isDue = isSnapshotRequested.get()
+                || entryCountSinceSnapshot >= options.tuning().snapshotEntryCount()
                 || bytesSinceSnapshot >= options.tuning().snapshotBytes();
         if (!isDue || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
             return;
         }
+        isSnapshotRequested.set(false);
         entryCountSinceSnapshot = 0;
         bytesSinceSnapshot = 0;
         TermIndex lastEntry = appliedPosition.get();
+        startedSnapshotIndex = lastEntry.getIndex();
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
         snapshotWrite = CompletableFuture.runAsync(
                 () -> writeSnapshot(lastEntry, snapshot),

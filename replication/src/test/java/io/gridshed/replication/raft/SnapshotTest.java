@@ -44,6 +44,33 @@ class SnapshotTest {
     }
 
     @Test
+    void restoresAGroupFromAnExportedSnapshotAndRefillsAnErasedDisk() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            group.append(0, "exported");
+            Path export = directory.resolve("export");
+            long lastIndex = TestGroup.getResult(group.getLog(1).exportSnapshot(export));
+            group.append(0, "lost");
+            group.stop(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                group.eraseDisk(node);
+                RaftLog.restoreGroup(
+                        group.getOptions(node), 1000, lastIndex, target -> DurableFiles.linkTree(export, target));
+            }
+
+            group.start(0, 1, 2);
+            group.awaitReady(0, 1, 2);
+            assertThat(group.append(2, "new").index()).isGreaterThan(lastIndex);
+            group.stop(1);
+            group.eraseDisk(1);
+            group.start(1);
+
+            for (int node = 0; node < 3; node++) {
+                assertThat(group.read(node)).containsExactly("exported", "new");
+            }
+        }
+    }
+
+    @Test
     void appliesEntriesWhileSnapshotIsWritten() throws IOException {
         try (var group = new TestGroup(directory, 1, 2).createAndStart()) {
             var permission = new CompletableFuture<Void>();

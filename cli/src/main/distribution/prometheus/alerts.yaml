@@ -1,0 +1,125 @@
+# Alert rules for the scrape job "gridshed". Each runbook is a heading of docs/runbooks.md.
+groups:
+  - name: gridshed
+    rules:
+      - alert: GridshedNodeDown
+        expr: up{job="gridshed"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: a-node-is-down
+      - alert: GridshedNodeNotReady
+        expr: gridshed_log_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with its {{ $labels.log }} log, or knows no leader."
+          runbook: a-node-is-not-ready
+      - alert: GridshedLogWithoutLeader
+        expr: max by (site, log) (gridshed_log_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.log }} log of {{ $labels.site }} has no leader."
+          runbook: a-site-has-no-quorum
+      - alert: GridshedFrequentElections
+        expr: max by (site, log) (changes(gridshed_log_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.log }} log of {{ $labels.site }} keeps changing its leader."
+          runbook: a-node-is-overloaded
+      - alert: GridshedRegionNotReady
+        expr: max by (region) (gridshed_center_region_ready) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The center cannot dispatch in {{ $labels.region }}."
+          runbook: a-region-is-cut-off
+      - alert: GridshedEventUndelivered
+        expr: min by (region) (gridshed_center_region_pending_events) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "An event, amend or cancel has not reached {{ $labels.region }}."
+          runbook: a-region-is-cut-off
+      - alert: GridshedRegistryChangeUndelivered
+        expr: min by (region) (gridshed_center_region_pending_changes) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Exemptions or other registry changes have not reached {{ $labels.region }}."
+          runbook: a-region-is-cut-off
+      - alert: GridshedClockInvalid
+        expr: gridshed_region_clock_valid == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no valid region time, and serves no device."
+          runbook: a-clock-is-wrong
+      - alert: GridshedClockOffset
+        expr: abs(gridshed_region_clock_offset_seconds) > 2 and on (instance) gridshed_region_clock_valid == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from region time."
+          runbook: a-clock-is-wrong
+      - alert: GridshedRoundsFailing
+        expr: increase(gridshed_dispatch_failed_rounds_total[2m]) > 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot commit the rounds of an event."
+          runbook: a-node-is-overloaded
+      - alert: GridshedSyncsUnavailable
+        expr: rate(gridshed_gateway_syncs_unavailable_total[2m]) > 0.05 * rate(gridshed_gateway_syncs_total[2m])
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 5% of device syncs."
+          runbook: a-node-is-overloaded
+      - alert: GridshedMessagesDropped
+        expr: rate(gridshed_gateway_messages_overflowed_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The device queues of {{ $labels.instance }} overflow."
+          runbook: a-node-is-overloaded
+      - alert: GridshedHeapNearlyFull
+        expr: min_over_time((sum by (instance) (jvm_memory_used_bytes{area="heap"}) / sum by (instance) (jvm_memory_max_bytes{area="heap"} > 0))[10m:15s]) > 0.85
+        labels: {severity: warning}
+        annotations:
+          summary: "The heap of {{ $labels.instance }} has been over 85% full for 10 minutes."
+          runbook: a-node-is-overloaded
+      - alert: GridshedFileDescriptorsLow
+        expr: process_files_open_files > 0.8 * process_files_max_files
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
+          runbook: a-node-is-overloaded
+      - alert: GridshedServerErrors
+        expr: sum by (instance) (increase(gridshed_http_requests_seconds_count{status="500"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The API of {{ $labels.instance }} answered with status 500."
+          runbook: the-api-answers-with-status-500
+      - alert: GridshedReadingsRefused
+        expr: rate(gridshed_readings_unstorable_chunks_total[10m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses readings."
+          runbook: readings-are-refused
+      - alert: GridshedDiskNearlyFull
+        expr: disk_free_bytes{job="gridshed"} < 0.15 * disk_total_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} has under 15% free."
+          runbook: a-disk-is-full-or-corrupt
+      - alert: GridshedCertificateExpiring
+        expr: gridshed_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: a-certificate-expires

@@ -1,0 +1,84 @@
+package io.gridshed.cli.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.operator.Checks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The content of {@code backup.json}.
+ *
+ * @param resultsKeySha256 of the cluster's public results key, which tells one cluster's backups from another's
+ * @param startedAt the backup holds everything that was acknowledged before this time
+ */
+record BackupManifest(int formatVersion, String resultsKeySha256, Instant startedAt, List<Archive> archives) {
+    static final int FORMAT_VERSION = 1;
+    static final String FILE_NAME = "backup.json";
+
+    /** The snapshot of one log. */
+    record Archive(String site, LogKind log, String sha256) {
+        Archive {
+            checkArgument(site != null && log != null && sha256 != null, "an archive needs site, log and sha256");
+        }
+    }
+
+    BackupManifest {
+        checkArgument(
+                formatVersion == FORMAT_VERSION,
+                "format_version=%s is not supported; expected %s",
+                formatVersion,
+                FORMAT_VERSION);
+        checkArgument(
+                resultsKeySha256 != null && startedAt != null && archives != null,
+                "results_key_sha256, started_at and archives are required");
+        archives = List.copyOf(archives);
+    }
+
+    static BackupManifest readManifest(Path backupDirectory) {
+        Path file = backupDirectory.resolve(FILE_NAME);
+        Checks.checkInput(
+                Files.isRegularFile(file), file + " does not exist, so this is no backup or an interrupted one");
+        return Mappers.readYamlFile(file, BackupManifest.class);
+    }
+
+    static Path getArchiveFile(Path backupDirectory, String site, LogKind log) {
+        return backupDirectory.resolve(site + "." + log.getLogName() + ".zip");
+    }
+
+    static String computeKeyHash(ClusterSecrets secrets) {
+        return Hashing.sha256()
+                .hashBytes(secrets.readResultsPublicKey().getEncoded())
+                .toString();
+    }
+
+    static String computeFileHash(Path file) throws IOException {
+        return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+    }
+
+    List<String> listSites() {
+        return archives.stream().map(Archive::site).distinct().toList();
+    }
+
+    /** Throws unless the backup has an intact archive of the log. */
+    void verifyArchive(Path backupDirectory, String site, LogKind log) throws IOException {
+        Archive archive = archives.stream()
+                .filter(candidate -> candidate.site().equals(site) && candidate.log() == log)
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException("%s has no %s log of site=%s; its sites are %s"
+                        .formatted(backupDirectory, log.getLogName(), site, listSites())));
+        Path file = getArchiveFile(backupDirectory, site, log);
+        if (!Files.isRegularFile(file) || !computeFileHash(file).equals(archive.sha256())) {
+            throw new IOException(file + " is missing, or does not match its checksum in " + FILE_NAME);
+        }
+    }
+}

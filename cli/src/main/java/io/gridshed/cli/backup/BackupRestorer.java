@@ -1,0 +1,189 @@
+package io.gridshed.cli.backup;
+
+import com.google.common.io.MoreFiles;
+import io.gridshed.api.cluster.ClusterMonitor;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.log.SnapshotArchives;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Creates the logs of some sites' nodes from a backup. A failure before the last step leaves no node directory. */
+final class BackupRestorer {
+    private final ClusterDirectory cluster;
+    private final ClusterConfig config;
+    private final Path backupDirectory;
+    private final BackupManifest manifest;
+    private final PrintWriter progress;
+    private final Path stagingDirectory;
+    private final Instant now = SystemTimeSource.INSTANCE.getInstant();
+
+    BackupRestorer(ClusterDirectory cluster, Path backupDirectory, BackupManifest manifest, PrintWriter progress) {
+        this.cluster = cluster;
+        this.backupDirectory = backupDirectory;
+        this.manifest = manifest;
+        this.progress = progress;
+        config = cluster.readConfig();
+        stagingDirectory = cluster.resolve("restore-staging");
+    }
+
+    void restoreSites(Set<String> sites) throws IOException {
+        checkPreconditions(sites);
+        DurableFiles.deleteTree(stagingDirectory);
+        ClusterDirectory.createPrivateDirectories(stagingDirectory);
+        try {
+            for (String site : sites) {
+                progress.println("Restoring " + site);
+                if (site.equals(ClusterConfig.CENTER)) {
+                    restoreCenter(sites);
+                } else {
+                    restoreCell(site);
+                }
+            }
+            for (NodeConfig node : listNodes(sites)) {
+                Path nodeDirectory = cluster.getNodeDirectory(node.id());
+                MoreFiles.createParentDirectories(nodeDirectory);
+                Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
+            }
+            DurableFiles.sync(cluster.resolve("nodes"));
+        } finally {
+            DurableFiles.deleteTree(stagingDirectory);
+        }
+    }
+
+    private void checkPreconditions(Set<String> sites) throws IOException {
+        sites.forEach(config::checkSite);
+        Checks.checkInput(
+                manifest.resultsKeySha256().equals(BackupManifest.computeKeyHash(cluster.getSecrets())),
+                backupDirectory + " is a backup of another cluster than " + cluster.configFile());
+        // New epochs and terms come from this clock.
+        Checks.checkInput(
+                now.isAfter(manifest.startedAt()),
+                "This machine's clock, %s, is behind the backup's started_at=%s".formatted(now, manifest.startedAt()));
+        List<String> nodeIds = listNodes(sites).stream().map(NodeConfig::id).toList();
+        try (var monitor = new ClusterMonitor(cluster, config)) {
+            Set<String> runningIds = new TreeSet<>(monitor.getNodes(nodeIds).keySet());
+            Checks.checkInput(
+                    runningIds.isEmpty(),
+                    "nodes=" + runningIds + " are running. Stop every node of a site before you restore it.");
+        }
+        for (String nodeId : nodeIds) {
+            Path nodeDirectory = cluster.getNodeDirectory(nodeId);
+            Checks.checkInput(!Files.exists(nodeDirectory), nodeDirectory + " exists. Move it away first.");
+        }
+        for (String site : sites) {
+            for (LogKind log : LogKind.getKinds(config.getSiteNodes(site).getFirst())) {
+                manifest.verifyArchive(backupDirectory, site, log);
+            }
+        }
+    }
+
+    private void restoreCell(String region) throws IOException {
+        var state = new RegionStateMachine();
+        var control = new ControlStateMachine(state);
+        long lastIndex =
+                loadArchive(BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL), control) + 1;
+        state.detachFromCell(lastIndex);
+        createLogs(region, LogKind.CONTROL, lastIndex, writeSnapshot(control));
+
+        Path readings = Files.createTempDirectory(stagingDirectory, "snapshot");
+        long readingsIndex = SnapshotArchives.extractArchive(
+                BackupManifest.getArchiveFile(backupDirectory, region, LogKind.READINGS), readings);
+        createLogs(region, LogKind.READINGS, readingsIndex, readings);
+    }
+
+    private void restoreCenter(Set<String> restoredSites) throws IOException {
+        Map<String, RegionStateMachine> cells = new TreeMap<>();
+        for (String region : config.getRegionNames()) {
+            var state = new RegionStateMachine();
+            boolean isRestored = restoredSites.contains(region);
+            loadArchive(
+                    isRestored
+                            ? BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL)
+                            : downloadCell(region),
+                    new ControlStateMachine(state));
+            if (!isRestored && state.getEpoch() > 0 && !state.isDispatchEnabled()) {
+                throw new IOException("The rebuild of region=" + region + " was interrupted. Restore that region too.");
+            }
+            cells.put(region, state);
+        }
+        var center = new CenterStateMachine(new ResultVersionChains());
+        long lastIndex = loadArchive(
+                BackupManifest.getArchiveFile(backupDirectory, ClusterConfig.CENTER, LogKind.CENTER), center);
+        center.recoverFromCells(
+                cells,
+                now.toEpochMilli(),
+                "Restored sites=%s from the backup of %s. Later records are lost."
+                        .formatted(restoredSites, manifest.startedAt()));
+        createLogs(ClusterConfig.CENTER, LogKind.CENTER, lastIndex, writeSnapshot(center));
+    }
+
+    private Path downloadCell(String region) throws IOException {
+        Path file = BackupManifest.getArchiveFile(stagingDirectory, region, LogKind.CONTROL);
+        try {
+            new BackupWriter(cluster, progress).downloadArchive(region, LogKind.CONTROL, file);
+            return file;
+        } catch (ProblemException e) {
+            throw new IOException(
+                    "The center needs the present state of region=%s. Make it reachable, or restore it too. %s"
+                            .formatted(region, e.getMessage()),
+                    e);
+        }
+    }
+
+    private long loadArchive(Path archive, StateMachine stateMachine) throws IOException {
+        Path directory = Files.createTempDirectory(stagingDirectory, "snapshot");
+        long lastIndex = SnapshotArchives.extractArchive(archive, directory);
+        stateMachine.restoreSnapshot(directory);
+        return lastIndex;
+    }
+
+    private Path writeSnapshot(StateMachine stateMachine) throws IOException {
+        Path directory = Files.createTempDirectory(stagingDirectory, "snapshot");
+        stateMachine.captureSnapshot().writeTo(directory);
+        return directory;
+    }
+
+    /** The term is the time in seconds, which exceeds the number of elections in any earlier group. */
+    private void createLogs(String site, LogKind log, long lastIndex, Path snapshot) throws IOException {
+        for (NodeConfig node : config.getSiteNodes(site)) {
+            Path nodeDirectory = ClusterDirectory.createPrivateDirectories(getStagedDirectory(node));
+            RaftLog.restoreGroup(
+                    log.getOptions(config, node, cluster.getSecrets(), nodeDirectory),
+                    now.getEpochSecond(),
+                    lastIndex,
+                    directory -> DurableFiles.linkTree(snapshot, directory));
+        }
+    }
+
+    private Path getStagedDirectory(NodeConfig node) {
+        return stagingDirectory.resolve("nodes").resolve(node.id());
+    }
+
+    private List<NodeConfig> listNodes(Set<String> sites) {
+        return config.nodes().stream()
+                .filter(node -> sites.contains(node.site()))
+                .toList();
+    }
+}

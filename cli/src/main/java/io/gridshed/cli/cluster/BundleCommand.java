@@ -1,0 +1,93 @@
+package io.gridshed.cli.cluster;
+
+import com.google.common.io.MoreFiles;
+import io.gridshed.api.cluster.NodeProcesses;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.SecretGenerator;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bundle",
+        description = "Write a directory per node with the configuration and only the secrets that it needs.")
+final class BundleCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private DataDirectoryOption dataDirectory;
+
+    @Mixin
+    private NodeSelection selection;
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "Gets the new directories DIR/NODE.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--with-logs",
+            description =
+                    "Also move the logs that 'cluster init', 'region init-cell' or 'backup restore' created. DIR must be on their file system.")
+    private boolean movesLogs;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterConfig config = directory.readConfig();
+        List<NodeConfig> nodes = selection.selectNodes(config);
+        var processes = new NodeProcesses(directory, config.nodes().size());
+        for (NodeConfig node : nodes) {
+            Path bundle = outputDirectory.resolve(node.id());
+            Checks.checkInput(!Files.exists(bundle), bundle + " already exists");
+            for (Path file : directory.getSecrets().listNodeFiles(node.id())) {
+                Checks.checkInput(
+                        Files.exists(file),
+                        file + " does not exist. 'gridshed certificate issue' creates a node's certificate.");
+            }
+            if (movesLogs) {
+                Path logs = directory.getNodeDirectory(node.id());
+                Checks.checkInput(
+                        Files.exists(logs),
+                        logs + " does not exist. A node that joins a running site needs no --with-logs.");
+                Checks.checkInput(
+                        processes.findProcess(node.id()).isEmpty(), "node=" + node.id() + " is running on " + logs);
+            }
+        }
+        for (NodeConfig node : nodes) {
+            writeBundle(directory, node.id());
+            command.commandLine().getOut().println(outputDirectory.resolve(node.id()) + " is for host " + node.host());
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private void writeBundle(ClusterDirectory directory, String nodeId) throws IOException {
+        ClusterDirectory bundle = ClusterDirectory.at(outputDirectory.resolve(nodeId));
+        Path secrets =
+                ClusterDirectory.createPrivateDirectories(bundle.getSecrets().directory());
+        for (Path file : directory.getSecrets().listNodeFiles(nodeId)) {
+            SecretGenerator.writeSecret(secrets.resolve(file.getFileName()), Files.readString(file));
+        }
+        Files.copy(directory.configFile(), bundle.configFile());
+        if (movesLogs) {
+            // Moved, not copied: a second copy, installed later, would roll the node back.
+            MoreFiles.createParentDirectories(bundle.getNodeDirectory(nodeId));
+            Files.move(
+                    directory.getNodeDirectory(nodeId),
+                    bundle.getNodeDirectory(nodeId),
+                    StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.gridshed.cli.cluster;
+
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.SecretGenerator;
+import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** The {@code certificate} command group. It changes files only; a node reads them when it starts. */
+@Command(name = "certificate", description = "Renew the nodes' certificates, or replace their authority.")
+public final class CertificateCommand {
+    @Spec
+    private CommandSpec command;
+
+    @Command(name = "issue", description = "Give nodes a new key and certificate, for the hosts in cluster.yaml.")
+    int issueCertificates(@Mixin DataDirectoryOption dataDirectory, @Mixin NodeSelection selection) throws IOException {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        List<NodeConfig> nodes = selection.selectNodes(directory.readConfig());
+        for (NodeConfig node : nodes) {
+            SecretGenerator.issueNodeCertificate(directory.getSecrets(), node, SystemTimeSource.INSTANCE.getInstant());
+        }
+        return printResult("Issued " + nodes.size() + " certificates.");
+    }
+
+    @Command(name = "add-authority", description = "Create a new authority, and trust both it and the present one.")
+    int addAuthority(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        SecretGenerator.addAuthority(
+                dataDirectory.getClusterDirectory().getSecrets(), SystemTimeSource.INSTANCE.getInstant());
+        return printResult("ca.pem has both authorities. Every node and client needs it before 'certificate issue'.");
+    }
+
+    @Command(name = "retire-authority", description = "Stop trusting the previous authority.")
+    int retireAuthority(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        SecretGenerator.retireAuthority(
+                directory.getSecrets(), directory.readConfig().nodes());
+        return printResult("ca.pem has only the new authority.");
+    }
+
+    private int printResult(String result) {
+        command.commandLine().getOut().println(result + " Install the bundles, and restart one node at a time.");
+        return ExitStatus.SUCCESS;
+    }
+}

@@ -1,0 +1,117 @@
+package io.gridshed.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.base.Splitter;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentCommandsTest {
+    @TempDir
+    private Path directory;
+
+    private ClusterDirectory cluster;
+    private final StringWriter errors = new StringWriter();
+
+    @BeforeEach
+    void initializeCluster() {
+        cluster = ClusterDirectory.at(directory.resolve("admin"));
+        assertThat(runCli("cluster init --hosts center=a,b,c --hosts north=a,d,e"))
+                .isZero();
+    }
+
+    @Test
+    void givesANodeOnlyItsOwnSecretsAndMovesItsLogsOnce() throws IOException {
+        Path bundle = directory.resolve("bundles/north-2");
+
+        assertThat(runCli("cluster bundle --with-logs --output " + directory.resolve("bundles")))
+                .isZero();
+
+        try (Stream<Path> files = Files.list(bundle.resolve("secrets"))) {
+            assertThat(files.map(file -> file.getFileName().toString()))
+                    .containsExactlyInAnyOrder(
+                            "ca.pem",
+                            "node-north-2.pem",
+                            "node-north-2-key.pem",
+                            "device-secret",
+                            "token-secret",
+                            "results-key.pem",
+                            "results-public.pem");
+        }
+        assertThat(Files.getPosixFilePermissions(bundle.resolve("secrets/device-secret")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(bundle.resolve("nodes/north-2/control-log/initialized")).exists();
+        assertThat(runCli("cluster bundle --with-logs --output " + directory.resolve("again")))
+                .isEqualTo(2);
+        assertThat(directory.resolve("again")).doesNotExist();
+    }
+
+    @Test
+    void replacesANodeWithoutCreatingLogsOrReusingItsIdentifier() {
+        assertThat(runCli("cluster add-node north-4 --site north --host b --replace north-3"))
+                .isZero();
+
+        ClusterConfig config = cluster.readConfig();
+        assertThat(config.getSiteNodes("north"))
+                .extracting(NodeConfig::id)
+                .containsExactly("north-1", "north-2", "north-4");
+        assertThat(cluster.getSecrets().getNodeCertificateFile("north-4")).exists();
+        assertThat(cluster.getNodeDirectory("north-4")).doesNotExist();
+        for (String arguments : List.of(
+                "north-3 --site north --host f",
+                "../x --site north --host f",
+                "x --site north --host a --base-port 7403",
+                "x --site north --host f --replace center-1",
+                "x --site nowhere --host f")) {
+            assertThat(runCli("cluster add-node " + arguments)).as(arguments).isEqualTo(2);
+        }
+        assertThat(cluster.readConfig()).isEqualTo(config);
+    }
+
+    @Test
+    void trustsBothAuthoritiesUntilEveryCertificateIsReissued() {
+        Path authorityFile = cluster.getSecrets().getAuthorityCertificateFile();
+        X509Certificate previous = KeyFiles.readCertificates(authorityFile).getFirst();
+
+        assertThat(runCli("certificate add-authority")).isZero();
+        assertThat(KeyFiles.readCertificates(authorityFile)).hasSize(2).contains(previous);
+        assertThat(runCli("certificate add-authority")).isEqualTo(2);
+        assertThat(runCli("certificate issue --site center")).isZero();
+        assertThat(runCli("certificate retire-authority")).isEqualTo(2);
+        assertThat(errors.toString()).contains("node-north-1.pem is signed by the previous authority");
+        assertThat(runCli("certificate issue --site north")).isZero();
+        assertThat(runCli("certificate retire-authority")).isZero();
+
+        List<X509Certificate> authorities = KeyFiles.readCertificates(authorityFile);
+        assertThat(authorities).hasSize(1).doesNotContain(previous);
+        X509Certificate node = KeyFiles.readCertificates(cluster.getSecrets().getNodeCertificateFile("north-1"))
+                .getFirst();
+        assertThatCode(() -> node.verify(authorities.getFirst().getPublicKey())).doesNotThrowAnyException();
+    }
+
+    private int runCli(String command) {
+        return Main.createCommandLine()
+                .setOut(new PrintWriter(new StringWriter()))
+                .setErr(new PrintWriter(errors, true))
+                .execute(Splitter.on(' ')
+                        .splitToStream(
+                                command + " --data-dir " + cluster.configFile().getParent())
+                        .toArray(String[]::new));
+    }
+}

@@ -1,0 +1,160 @@
+package io.gridshed.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.cli.Main;
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loses and restores a cell, then the center, then everything, always from the same backup. */
+class BackupEndToEndTest {
+    private static final String HEADER = "device_id,region,device_type,rated_kw\n";
+
+    @TempDir
+    private Path directory;
+
+    private InProcessCluster cluster;
+    private Path backup;
+
+    @Test
+    void restoresACellTheCenterAndEverything() throws IOException {
+        try (var started = new InProcessCluster(directory.resolve("cluster"))) {
+            cluster = started;
+            backup = directory.resolve("backup");
+            importDevices("early,north,battery,5\nmoved,north,battery,5\n");
+            String savedHash = publishResult("saved");
+            assertThat(cluster.runCli("backup create", backup).exitStatus()).isZero();
+            importDevices("late,north,battery,5\n");
+            cluster.runForJson("device move moved --to south");
+            cluster.runForJson("device exempt early --reason later");
+            String lostHash = publishResult("lost");
+
+            checkRefusals();
+            restoreCell(savedHash, lostHash);
+            restoreCenter();
+            restoreEverything(savedHash);
+        }
+    }
+
+    private void checkRefusals() throws IOException {
+        assertThat(cluster.runCli("backup create", backup).err()).contains("already exists");
+        assertThat(cluster.runCli("backup restore --site north", backup).err()).contains("nodes=[north-1] are running");
+        Path damaged = directory.resolve("damaged");
+        DurableFiles.linkTree(backup, damaged);
+        assertThat(Main.createCommandLine()
+                        .setOut(new PrintWriter(new StringWriter()))
+                        .execute("backup", "verify", damaged.toString()))
+                .isZero();
+        Files.delete(damaged.resolve("north.readings.zip"));
+        Files.writeString(damaged.resolve("north.readings.zip"), "truncated");
+        eraseSite("north");
+
+        assertThat(cluster.runCli("backup restore --site north", damaged).err())
+                .contains("north.readings.zip is missing, or does not match");
+        assertThat(cluster.directory.getNodeDirectory("north-1")).doesNotExist();
+    }
+
+    private void restoreCell(String savedHash, String lostHash) throws IOException {
+        long previousEpoch =
+                cluster.runForJson("device show moved").findValue("epoch").asLong();
+        restoreSites("north");
+        rebuildRegion("north");
+
+        assertThat(getRegion("north").get("epoch").asLong()).isGreaterThan(previousEpoch);
+        assertThat(getRegion("north").get("device_count").asInt()).isEqualTo(2);
+        assertThat(getRegion("north").get("exempt_count").asInt()).isEqualTo(1);
+        assertThat(cluster.runCli("results export saved --output", directory.resolve("export-1"))
+                        .exitStatus())
+                .isZero();
+        assertThat(requestResult("saved")).isEqualTo(savedHash);
+        assertThat(cluster.runCli("results request lost").err()).contains("lost version=1 of event_id=lost");
+        assertThat(cluster.runForJson("results show lost").findValuesAsText("hash"))
+                .contains(lostHash);
+    }
+
+    private void restoreCenter() throws IOException {
+        eraseSite("center");
+        restoreSites("center");
+        cluster.awaitRegions();
+
+        assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
+                .containsExactly("later");
+        assertThat(cluster.runForJson("device show moved").findValue("region").asText())
+                .isEqualTo("south");
+        cluster.runForJson("device exempt late --reason after-restore");
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> getRegion("north").get("exempt_count").asInt() == 2);
+    }
+
+    private void restoreEverything(String savedHash) throws IOException {
+        long previousEpoch = getRegion("north").get("epoch").asLong();
+        for (String site : cluster.config.getSiteNames()) {
+            eraseSite(site);
+        }
+        restoreSites("center", "north", "south");
+        rebuildRegion("north");
+        rebuildRegion("south");
+
+        assertThat(getRegion("north").get("epoch").asLong()).isGreaterThan(previousEpoch);
+        assertThat(cluster.runCli("audit list").out()).contains("create_event", "restore_backup");
+        assertThat(cluster.runCli("audit verify").exitStatus()).isZero();
+        assertThat(requestResult("saved")).isEqualTo(savedHash);
+    }
+
+    private void rebuildRegion(String region) throws IOException {
+        await().atMost(InProcessCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> getRegion(region).get("state").asText().equals("needs_rebuild"));
+        assertThat(cluster.runCli("event create --target-mw 1 --duration 1h --confirm --region", region)
+                        .exitStatus())
+                .isEqualTo(1);
+        assertThat(cluster.runCli("region rebuild --old-nodes-retired", region).out())
+                .contains("--exemptions-reconciled");
+        cluster.runForJson("region rebuild --old-nodes-retired --exemptions-reconciled", region);
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> getRegion(region).get("state").asText().equals("ready"));
+    }
+
+    private JsonNode getRegion(String name) throws IOException {
+        return cluster.runCli("region status --json")
+                .parseJson()
+                .get("regions")
+                .get(cluster.config.getRegionNames().indexOf(name));
+    }
+
+    private void eraseSite(String site) throws IOException {
+        cluster.stopSite(site);
+        DurableFiles.deleteTree(cluster.directory.getNodeDirectory(site + "-1"));
+    }
+
+    private void restoreSites(String... sites) throws IOException {
+        var output = cluster.runCli("backup restore --site", String.join(",", sites), backup);
+        assertThat(output.exitStatus()).as(output.err()).isZero();
+        for (String site : sites) {
+            cluster.startSite(site);
+        }
+    }
+
+    private void importDevices(String rows) throws IOException {
+        Path file = Files.writeString(directory.resolve("devices.csv"), HEADER + rows);
+        assertThat(cluster.runCli("device import", file).exitStatus()).isZero();
+    }
+
+    private String publishResult(String eventId) throws IOException {
+        cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --region north --event-id", eventId);
+        cluster.runForJson("event cancel", eventId);
+        return requestResult(eventId);
+    }
+
+    private String requestResult(String eventId) throws IOException {
+        return cluster.runForJson("results request", eventId).findValue("hash").asText();
+    }
+}

@@ -1,0 +1,326 @@
+package io.gridshed.core.center;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Adds to a center that was restored from a backup what the cells know of later changes.
+ *
+ * <p>An acknowledged change is in effect in its regions, so a surviving cell holds it. A cell is <em>ahead</em> if it
+ * has applied a registry change that the backup lacks.
+ */
+final class CenterRecovery {
+    static final String PRINCIPAL = "restore";
+
+    private final CenterState center;
+    private final Enrollment enrollment;
+    private final long nowMillis;
+
+    /** @param parts the snapshot of {@code state} without its device columns and shadows */
+    private record Cell(String region, RegionStateMachine state, boolean isAhead, List<SnapshotPart> parts) {
+        /** Returns the newest epoch at which this cell is known to have held the device, or 0. */
+        long findOwnershipEpoch(int deviceIndex, Map<Integer, Ownership> releases) {
+            Ownership release = releases.get(deviceIndex);
+            return release == null
+                    ? state.getShadows().getEpoch(deviceIndex)
+                    : release.getTransferRecord().getEpoch();
+        }
+    }
+
+    CenterRecovery(CenterState center, Enrollment enrollment, long nowMillis) {
+        this.center = center;
+        this.enrollment = enrollment;
+        this.nowMillis = nowMillis;
+    }
+
+    void mergeCells(Map<String, RegionStateMachine> states) {
+        // A cell that has not finished a rebuild holds only part of the registry, or an old one.
+        List<Cell> cells = states.entrySet().stream()
+                .filter(entry -> entry.getValue().isDispatchEnabled())
+                .map(entry -> describeCell(entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparingLong(
+                        cell -> cell.state().getHeader().getLastCenterSequence()))
+                .toList();
+        raiseCounters(states.values());
+        for (Cell cell : cells) {
+            mergeIdentity(cell);
+            if (cell.isAhead()) {
+                center.getOutbox().removeItems(cell.region(), _ -> true);
+            }
+        }
+        mergeDevices(cells);
+        cells.stream().filter(Cell::isAhead).forEach(this::sendMissingDevices);
+        cells.forEach(cell -> raiseEpoch(cell.region()));
+        mergeRestrictions(cells);
+        cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
+        mergeEvents(cells);
+    }
+
+    private Cell describeCell(String region, RegionStateMachine state) {
+        return new Cell(
+                region,
+                state,
+                state.getHeader().getLastCenterSequence() > center.getOutbox().getLastSequence(),
+                state.captureSnapshot()
+                        .filter(part -> !part.hasIdPage()
+                                && !part.hasColumnPage()
+                                && !part.hasShadowGroup()
+                                && !part.hasEvent())
+                        .toList());
+    }
+
+    /**
+     * If a cell was lost too, only its devices know the last epoch. The time in milliseconds exceeds it, because a
+     * deployment draws far fewer than 1,000 epochs or sequences per second.
+     */
+    private void raiseCounters(Collection<RegionStateMachine> states) {
+        long epoch = Math.max(nowMillis, center.getCells().getLastEpoch());
+        long sequence = Math.max(nowMillis, center.getOutbox().getLastSequence());
+        for (RegionStateMachine state : states) {
+            epoch = Math.max(epoch, state.getEpoch());
+            sequence = Math.max(sequence, state.getHeader().getLastCenterSequence());
+        }
+        center.getCells().restoreLastEpoch(epoch);
+        center.getOutbox().restoreLastSequence(sequence);
+    }
+
+    /** Registers a cell that got its epoch after the backup. */
+    private void mergeIdentity(Cell cell) {
+        RegionHeader header = cell.state().getHeader();
+        CellRecord known = center.getCells().getCell(cell.region());
+        if (!known.getCellId().equals(header.getCellId()) && header.getEpoch() > known.getInitialEpoch()) {
+            center.getCells()
+                    .putCell(CellRecord.newBuilder()
+                            .setRegion(cell.region())
+                            .setCellId(header.getCellId())
+                            .setInitialEpoch(header.getEpoch())
+                            .build());
+        }
+    }
+
+    /** Each adoption has a higher epoch than the release before it, so the highest epoch marks the last holder. */
+    private void mergeDevices(List<Cell> cells) {
+        Map<String, Map<Integer, Ownership>> releasesByRegion = new HashMap<>();
+        cells.forEach(cell -> releasesByRegion.put(cell.region(), indexReleases(cell)));
+        for (Cell cell : cells.stream().filter(Cell::isAhead).toList()) {
+            DeviceRegistry registry = cell.state().getRegistry();
+            Map<Integer, Ownership> releases = requireNonNull(releasesByRegion.get(cell.region()));
+            Map<String, List<TransferRecord>> transfersByDestination = new TreeMap<>();
+            for (int deviceIndex = 0; deviceIndex < registry.getDeviceCount(); deviceIndex++) {
+                long epoch = cell.findOwnershipEpoch(deviceIndex, releases);
+                if (epoch == 0 || isHeldLater(registry.getDeviceId(deviceIndex), epoch, cells, releasesByRegion)) {
+                    continue;
+                }
+                Ownership release = releases.get(deviceIndex);
+                if (release == null) {
+                    enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
+                } else {
+                    transfersByDestination
+                            .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())
+                            .add(release.getTransferRecord());
+                }
+            }
+            transfersByDestination.forEach(
+                    (destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
+        }
+    }
+
+    /** A device whose later history was lost with another cell returns to the region that the backup names. */
+    private void sendMissingDevices(Cell cell) {
+        DeviceRegistry registry = cell.state().getRegistry();
+        List<TransferRecord> missing = new ArrayList<>();
+        for (int index : center.getDirectory().findOwnedDevices(cell.region())) {
+            int deviceIndex = registry.findDeviceIndex(center.getDirectory().getDeviceId(index));
+            if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwned(deviceIndex)) {
+                missing.add(TransferRecord.newBuilder()
+                        .setDevice(center.getDirectory().getRecord(index))
+                        .setTransferMillis(nowMillis)
+                        .build());
+            }
+        }
+        enrollment.recoverRelease(cell.region(), cell.region(), missing);
+    }
+
+    /** A device that only a lost cell knew may be imported into this region, and holds a number of any earlier epoch. */
+    private void raiseEpoch(String region) {
+        AdoptDevices.Builder adoption =
+                AdoptDevices.newBuilder().setEpoch(center.getCells().drawEpoch());
+        center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
+    }
+
+    private static boolean isHeldLater(
+            String deviceId, long epoch, List<Cell> cells, Map<String, Map<Integer, Ownership>> releasesByRegion) {
+        return cells.stream().anyMatch(cell -> {
+            int deviceIndex = cell.state().getRegistry().findDeviceIndex(deviceId);
+            return deviceIndex != DeviceIdTable.NOT_FOUND
+                    && cell.findOwnershipEpoch(deviceIndex, requireNonNull(releasesByRegion.get(cell.region())))
+                            > epoch;
+        });
+    }
+
+    private static Map<Integer, Ownership> indexReleases(Cell cell) {
+        return cell.parts().stream()
+                .map(SnapshotPart::getOwnership)
+                .filter(Ownership::hasTransferRecord)
+                .collect(Collectors.toMap(Ownership::getDeviceIndex, ownership -> ownership));
+    }
+
+    /** Takes the union of the restrictions, and then of the removals, which are final wherever they were applied. */
+    private void mergeRestrictions(List<Cell> cells) {
+        RestrictionTable restrictions = center.getRestrictions();
+        Map<String, Restriction.Builder> unknown = new LinkedHashMap<>();
+        cells.stream()
+                .flatMap(cell -> cell.parts().stream()
+                        .flatMap(part -> streamRestrictions(part, cell.state().getRegistry())))
+                .filter(restriction -> restrictions
+                        .findRestriction(restriction.getRestrictionId())
+                        .isEmpty())
+                .forEach(restriction -> unknown.computeIfAbsent(
+                                restriction.getRestrictionId(), _ -> Restriction.newBuilder())
+                        .mergeFrom(restriction));
+        for (Restriction.Builder restriction : unknown.values()) {
+            Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
+            Set<String> homeIds = new LinkedHashSet<>(restriction.getHomeIdsList());
+            restrictions.mergeRestriction(RestrictionRecord.newBuilder()
+                    .setRestriction(restriction
+                            .clearDeviceIds()
+                            .addAllDeviceIds(deviceIds)
+                            .clearHomeIds()
+                            .addAllHomeIds(homeIds))
+                    .setPrincipal(PRINCIPAL)
+                    .setSite(CenterState.CENTER_SITE)
+                    .setCreatedMillis(nowMillis));
+        }
+        cells.stream()
+                .flatMap(cell -> cell.parts().stream())
+                .map(SnapshotPart::getRemovedRestrictionId)
+                .filter(id -> restrictions
+                        .findRestriction(id)
+                        .filter(record -> !record.getIsRemoved())
+                        .isPresent())
+                .forEach(id -> restrictions.removeRestriction("", id));
+    }
+
+    /** Streams a stored restriction with its devices, or those that a released device took along. */
+    private static Stream<Restriction> streamRestrictions(SnapshotPart part, DeviceRegistry registry) {
+        if (part.hasRestriction()) {
+            Restriction.Builder restriction = part.getRestriction().getRestriction().toBuilder();
+            for (int deviceIndex : Bitmaps.decodeBitmap(part.getRestriction().getDevices())) {
+                restriction.addDeviceIds(registry.getDeviceId(deviceIndex));
+            }
+            return Stream.of(restriction.build());
+        }
+        TransferRecord transfer = part.getOwnership().getTransferRecord();
+        return transfer.getRestrictionsList().stream()
+                .map(restriction -> restriction.toBuilder()
+                        .addDeviceIds(transfer.getDevice().getDeviceId())
+                        .build());
+    }
+
+    private void mergePolicies(Cell cell) {
+        PolicyTable policies = center.getPolicies();
+        for (SnapshotPart part : cell.parts()) {
+            if (part.hasProgram()
+                    && !policies.listPrograms().contains(part.getProgram().getProgram())) {
+                policies.defineProgram("", part.getProgram().getProgram());
+            } else if (part.hasRevokedTokenId()
+                    && policies.findToken(part.getRevokedTokenId())
+                            .filter(TokenRecord::getIsRevoked)
+                            .isEmpty()) {
+                policies.revokeToken("", part.getRevokedTokenId());
+            }
+        }
+    }
+
+    private void mergeEvents(List<Cell> cells) {
+        Map<String, Map<String, RegionEvent>> copiesByEventId = new LinkedHashMap<>();
+        for (Cell cell : cells) {
+            for (RegionEvent event : cell.state().getEvents()) {
+                copiesByEventId
+                        .computeIfAbsent(event.getEventId(), _ -> new TreeMap<>())
+                        .put(cell.region(), event);
+            }
+        }
+        copiesByEventId.forEach(this::mergeEvent);
+    }
+
+    /** Takes over the highest revision, and delivers it to the regions that lack it. */
+    private void mergeEvent(String eventId, Map<String, RegionEvent> copiesByRegion) {
+        EventTable events = center.getEvents();
+        EventRecord.Builder event = events.findEvent(eventId)
+                .map(EventRecord::toBuilder)
+                .orElseGet(() -> EventRecord.newBuilder()
+                        .setEventId(eventId)
+                        .setEventNumber(events.listEvents().size() + 1L));
+        EventSpec newest = copiesByRegion.values().stream()
+                .map(RegionEvent::getSpec)
+                .max(Comparator.comparingInt(EventSpec::getRevision))
+                .orElseThrow();
+        if (newest.getRevision() <= event.getRevision()) {
+            return;
+        }
+        event.setRevision(newest.getRevision())
+                .setScope(newest.getScope())
+                .setStartMillis(newest.getStartMillis())
+                .setEndMillis(newest.getEndMillis())
+                .setRestoreWindowMillis(newest.getRestoreWindowMillis())
+                .setRampInMillis(newest.getRampInMillis())
+                .setPriority(newest.getPriority());
+        Map<String, Share> shares = new TreeMap<>(event.getSharesMap());
+        copiesByRegion.forEach((region, copy) -> {
+            EventSpec spec = copy.getSpec();
+            if (spec.getIsCancelled() && !copy.isCancelledLocally()) {
+                event.setIsCancelled(true)
+                        .setCancelMillis(copy.getCancelMillis())
+                        .setCancelRampMillis(spec.getCancelRampMillis());
+            }
+            Share known = shares.getOrDefault(region, Share.getDefaultInstance());
+            if (spec.getRevision() > known.getRevision()) {
+                shares.put(
+                        region,
+                        Share.newBuilder()
+                                .setWatts(spec.getTargetWatts())
+                                .setDeliveredRevision(spec.getRevision())
+                                .setAppliedRevision(spec.getRevision())
+                                .setIsCancelledLocally(known.getIsCancelledLocally() || copy.isCancelledLocally())
+                                .build());
+            }
+        });
+        shares.forEach((region, share) -> event.putShares(
+                region, share.toBuilder().setRevision(newest.getRevision()).build()));
+        long targetWatts = shares.values().stream().mapToLong(Share::getWatts).sum();
+        events.putEvent(event.setTargetWatts(targetWatts)
+                .setQuotedCapacityWatts(Math.max(event.getQuotedCapacityWatts(), (double) targetWatts))
+                .build());
+    }
+}

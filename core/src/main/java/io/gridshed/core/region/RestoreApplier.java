@@ -1,0 +1,65 @@
+package io.gridshed.core.region;
+
+import com.google.common.collect.Lists;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reconciles the ownership in a restored backup with the center's directory.
+ *
+ * <p>A device gets a number of the new epoch only once the center has named it. One that moved away after the backup
+ * would otherwise hold a number above its present owner's, and ignore that owner's commands.
+ */
+final class RestoreApplier {
+    private final RegionData data;
+    private final EntryContext context;
+
+    RestoreApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    /** Makes the region own {@code records}, whatever the backup says, and releases each under the new epoch. */
+    ControlResult confirmDevices(List<DeviceRecord> records) {
+        List<TransferRecord> returned = new ArrayList<>();
+        for (DeviceRecord record : records) {
+            int deviceIndex = data.registry.findDeviceIndex(record.getDeviceId());
+            if (deviceIndex != DeviceIdTable.NOT_FOUND && !data.registry.isOwned(deviceIndex)) {
+                TransferRecord transfer =
+                        data.devices.findOwnership(deviceIndex).orElseThrow().getTransferRecord();
+                returned.add(transfer.toBuilder()
+                        .setDevice(record)
+                        .setTransferMillis(Math.max(context.timeMillis(), transfer.getTransferMillis()))
+                        .build());
+            }
+        }
+        var enrollment = new EnrollmentApplier(data, context);
+        enrollment.adoptDevices(returned);
+        ControlResult result = enrollment.enrollDevices(records);
+        RoaringBitmap named = data.findOwnedDevices(Lists.transform(records, DeviceRecord::getDeviceId), _ -> {});
+        data.shadows.commandDevices(
+                Bitmaps.filterBitmap(named, this::isUnconfirmed),
+                context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
+        return result;
+    }
+
+    /** Gives up the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */
+    void releaseUnconfirmedDevices() {
+        ReleaseDevices.Builder release = ReleaseDevices.newBuilder();
+        for (int deviceIndex : data.devices.findOwnedDevices(this::isUnconfirmed)) {
+            release.addDeviceIds(data.registry.getDeviceId(deviceIndex));
+        }
+        new EnrollmentApplier(data, context.withEpoch(0)).releaseOwnership(release.build(), context.createResult());
+    }
+
+    private boolean isUnconfirmed(int deviceIndex) {
+        return data.shadows.getShadow(deviceIndex).getEpoch() < context.epoch();
+    }
+}

@@ -1,0 +1,275 @@
+package io.gridshed.core.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest {
+    private static final List<String> DEVICE_IDS = List.of("d0", "d1", "d2", "d3");
+    private static final String CENTER = "center";
+
+    private final CenterFixture fixture = new CenterFixture();
+
+    private record Backup(List<SnapshotRecord> center, Map<String, List<SnapshotPart>> cells) {}
+
+    @Test
+    void dispatchesInARestoredCellOnlyAfterTheLaterExemptions() {
+        fixture.importDevices("north", "", "d0", "d1");
+        exempt("removed-later", "d0");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId("removed-later"));
+        exempt("added-later", "d1");
+        fixture.deliverAllItems();
+
+        CellIdentity cell = fixture.restoreCell("north", backup.cells().get("north"));
+        fixture.submit(
+                OperatorRequest.newBuilder().setRebuildCell(cell.toBuilder().putListedResultVersions("E0", 3)));
+        fixture.sendEpoch("north");
+        while (!fixture.isExempt("north", "d1") || fixture.isExempt("north", "d0")) {
+            assertThat(fixture.getCell("north").isDispatchEnabled()).isFalse();
+            assertThat(fixture.deliverNextItem("north")).isTrue();
+        }
+        fixture.deliverAllItems();
+
+        assertThat(fixture.getCell("north").isDispatchEnabled()).isTrue();
+        assertThat(fixture.getCell("north").getListedResultVersion("E0")).isEqualTo(3);
+    }
+
+    @Test
+    void cancelsTheEventsOfARestoredCellAndRecordsEachLocalActionOnce() {
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        createEvent("E1");
+        fixture.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setAddRestriction(Restriction.newBuilder()
+                                .setRestrictionId("local")
+                                .addDeviceIds("d0")));
+        fixture.mergeLocalActions("north");
+
+        restoreSites(takeBackup(), Set.of("north"));
+        fixture.mergeLocalActions("north");
+
+        assertThat(fixture.getCell("north").findEvent("E1").orElseThrow().isRunning())
+                .isFalse();
+        assertThat(getEvent("E1").getSharesOrThrow("north").getIsCancelledLocally())
+                .isTrue();
+        assertThat(fixture.state.getAuditLog().listRecords(0, 100))
+                .filteredOn(record -> record.getSite().equals("north"))
+                .extracting(AuditRecord::getPrincipal)
+                .containsExactly("local-operator", "restore");
+    }
+
+    @Test
+    void recoversEventsAndPoliciesFromTheCellsSoThatLaterChangesTakeEffect() {
+        createEvent("amended");
+        createEvent("cancelled");
+        Backup backup = takeBackup();
+        amend("amended", 300);
+        amend("amended", 400);
+        createEvent("new");
+        fixture.submit(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("cancelled")));
+        fixture.deliverEvents("north");
+        fixture.submit(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
+        fixture.deliverNextItem("north");
+
+        restoreSites(backup, Set.of(CENTER));
+        fixture.deliverEvents("north", "south");
+
+        assertThat(getEvent("amended").getTargetWatts()).isEqualTo(400);
+        assertThat(getEvent("new").getSharesMap()).containsOnlyKeys("north", "south");
+        assertThat(getSpec("south", "cancelled").getIsCancelled()).isTrue();
+        assertThat(fixture.getCell("south").isTokenRevoked("t1")).isTrue();
+        amend("amended", 100);
+        assertThat(getSpec("north", "amended").getTargetWatts()).isEqualTo(75);
+        assertThat(fixture.state.getAuditLog().listRecords(0, 100))
+                .extracting(AuditRecord::getAction)
+                .contains("restore_backup");
+    }
+
+    /** Changes the registry at random, and twice loses a random set of sites, which it restores from one backup. */
+    @Property(tries = 300)
+    void keepsOneOwnerWithTheHighestSequenceNumberAndEveryRecoverableExemption(@ForAll long seed) {
+        new RestoreTest().runRandomHistory(new Random(seed));
+    }
+
+    private void runRandomHistory(Random random) {
+        Map<String, SequenceNumber> highestIssued = new HashMap<>();
+        changeRegistry(random, "a", highestIssued);
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        for (String phase : List.of("b", "c")) {
+            changeRegistry(random, phase, highestIssued);
+            Set<String> lostSites = Stream.concat(Stream.of(CENTER), CenterFixture.REGIONS.stream())
+                    .filter(_ -> random.nextBoolean())
+                    .collect(Collectors.toSet());
+            // An exemption is recoverable if the region in which it is in effect, or the center, survives.
+            List<String> exemptIds = DEVICE_IDS.stream()
+                    .filter(id -> fixture.findOwners(id).stream()
+                            .anyMatch(owner ->
+                                    fixture.isExempt(owner, id) && !lostSites.containsAll(Set.of(CENTER, owner))))
+                    .toList();
+
+            restoreSites(backup, lostSites);
+
+            checkOwners(highestIssued);
+            for (String deviceId : exemptIds) {
+                assertThat(fixture.findOwners(deviceId)).allMatch(owner -> fixture.isExempt(owner, deviceId));
+            }
+            recordIssuedNumbers(highestIssued);
+        }
+        for (String deviceId : DEVICE_IDS) {
+            exempt("last-" + deviceId, deviceId);
+            fixture.deliverAllItems();
+            assertThat(fixture.findOwners(deviceId)).allMatch(owner -> fixture.isExempt(owner, deviceId));
+        }
+    }
+
+    private void changeRegistry(Random random, String phase, Map<String, SequenceNumber> highestIssued) {
+        for (int step = 0; step < 40; step++) {
+            String deviceId = DEVICE_IDS.get(random.nextInt(DEVICE_IDS.size()));
+            String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
+            switch (random.nextInt(16)) {
+                case 0, 1 -> fixture.importDevices(region, "", deviceId);
+                case 2, 3, 4 -> release(deviceId, region);
+                case 5 -> release(deviceId, "");
+                case 6 -> exempt(phase + step, deviceId);
+                default -> fixture.deliverNextItem(region);
+            }
+            fixture.nowMillis += 1000;
+            recordIssuedNumbers(highestIssued);
+        }
+    }
+
+    private void recordIssuedNumbers(Map<String, SequenceNumber> highestIssued) {
+        for (String deviceId : DEVICE_IDS) {
+            fixture.findOwners(deviceId)
+                    .forEach(owner ->
+                            highestIssued.merge(deviceId, getSequenceNumber(owner, deviceId), Comparators::max));
+        }
+    }
+
+    private void checkOwners(Map<String, SequenceNumber> highestIssued) {
+        DeviceDirectory directory = fixture.state.getDirectory();
+        for (String deviceId : DEVICE_IDS) {
+            int index = directory.findDeviceIndex(deviceId);
+            assertThat(String.join(",", fixture.findOwners(deviceId)))
+                    .as(deviceId)
+                    .isEqualTo(index < 0 ? "" : directory.getFinalRegion(index));
+            for (String owner : fixture.findOwners(deviceId)) {
+                assertThat(getSequenceNumber(owner, deviceId))
+                        .as(deviceId)
+                        .isGreaterThanOrEqualTo(highestIssued.getOrDefault(deviceId, SequenceNumber.ZERO));
+            }
+        }
+    }
+
+    private Backup takeBackup() {
+        return new Backup(
+                fixture.state.captureSnapshot().toList(),
+                Maps.toMap(
+                        CenterFixture.REGIONS,
+                        region -> fixture.getCell(region).captureSnapshot().toList()));
+    }
+
+    private void restoreSites(Backup backup, Set<String> lostSites) {
+        fixture.nowMillis += 60_000;
+        if (lostSites.contains(CENTER)) {
+            fixture.state = new CenterState(new ResultVersionChains());
+            backup.center().forEach(fixture.state::restoreRecord);
+            fixture.state.recoverFromCells(
+                    Maps.toMap(
+                            CenterFixture.REGIONS,
+                            region -> lostSites.contains(region)
+                                    ? CenterFixture.loadCell(backup.cells().get(region))
+                                    : fixture.getCell(region)),
+                    fixture.nowMillis,
+                    "");
+            fixture.restoreFromSnapshot();
+        }
+        for (String region : CenterFixture.REGIONS) {
+            if (lostSites.contains(region)) {
+                fixture.submit(OperatorRequest.newBuilder()
+                        .setRebuildCell(
+                                fixture.restoreCell(region, backup.cells().get(region))));
+                fixture.sendEpoch(region);
+            }
+        }
+        fixture.deliverAllItems();
+    }
+
+    private SequenceNumber getSequenceNumber(String region, String deviceId) {
+        return fixture.getCell(region)
+                .getShadows()
+                .getDesiredState(fixture.getCellIndex(region, deviceId))
+                .sequenceNumber();
+    }
+
+    private EventRecord getEvent(String eventId) {
+        return fixture.state.getEvents().findEvent(eventId).orElseThrow();
+    }
+
+    private EventSpec getSpec(String region, String eventId) {
+        return fixture.getCell(region).findEvent(eventId).orElseThrow().getSpec();
+    }
+
+    private void createEvent(String eventId) {
+        fixture.submit(OperatorRequest.newBuilder()
+                .setCreateEvent(CreateEvent.newBuilder()
+                        .setEvent(EventRecord.newBuilder()
+                                .setEventId(eventId)
+                                .setTargetWatts(200)
+                                .setStartMillis(fixture.nowMillis)
+                                .setEndMillis(fixture.nowMillis + 3_600_000))
+                        .putCapacityWatts("north", 300)
+                        .putCapacityWatts("south", 100)));
+        fixture.deliverEvents("north", "south");
+    }
+
+    private void amend(String eventId, long targetWatts) {
+        fixture.submit(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder().setEventId(eventId).setTargetWatts(targetWatts)));
+        fixture.deliverEvents("north", "south");
+    }
+
+    private void release(String deviceId, String destination) {
+        fixture.submit(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+    }
+
+    private void exempt(String restrictionId, String deviceId) {
+        fixture.submit(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId(restrictionId).addDeviceIds(deviceId)));
+    }
+}
