@@ -79,7 +79,8 @@ final class EventViews {
 
     static EventState getState(EventRecord event, long nowMillis) {
         long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
-        boolean isCancelled = (event.getIsCancelled() && event.getCancelMillis() < hardEndMillis)
+        // The node that took the cancel may have had a clock that was ahead of this one.
+        boolean isCancelled = (event.getIsCancelled() && Math.min(event.getCancelMillis(), nowMillis) < hardEndMillis)
                 || event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
         return isCancelled
                 ? EventState.CANCELLED

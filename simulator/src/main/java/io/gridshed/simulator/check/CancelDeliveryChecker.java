@@ -12,9 +12,6 @@ import io.gridshed.simulator.history.LoggedCommand;
 final class CancelDeliveryChecker extends PromiseChecker {
     private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
 
-    /** More than two default keepalive intervals, so that an online device has made contact. */
-    private static final long CONTACT_TIMEOUT_MICROS = 60 * RunFacts.MICROS_PER_SECOND;
-
     /** Whether a state newer than the applied one has entered the device's link. */
     private final boolean[] hasNewerInTransit;
 
@@ -83,11 +80,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
             return;
         }
         long cancelMicros = event.getCancelAcknowledgedMicros(facts.devices.getRegions(device));
-        long sinceMicros = nowMicros - CONTACT_TIMEOUT_MICROS;
-        boolean hadContact = Math.max(cancelMicros, states.onlineSinceMicros[device]) <= sinceMicros
-                && facts.devices.getRegions(device).stream()
-                        .allMatch(region -> facts.faults.canServe(region, sinceMicros, nowMicros));
-        if (hadContact) {
+        if (facts.hasMadeContact(device, cancelMicros, nowMicros)) {
             isReported[device] = true;
             require(
                     hasNewerInTransit[device],

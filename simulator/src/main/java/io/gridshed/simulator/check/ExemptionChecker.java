@@ -7,7 +7,7 @@ import io.gridshed.simulator.history.OperatorRecord;
 import java.util.Arrays;
 
 /**
- * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none. A device that opts
+ * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none, and if it is reachable and holds one, it is sent a release. A device that opts
  * out locally stops curtailing at once, and applies and starts none until it opts in.
  */
 final class ExemptionChecker extends PromiseChecker {
@@ -16,10 +16,14 @@ final class ExemptionChecker extends PromiseChecker {
 
     private final long[] optedOutSinceMicros;
 
+    /** Whether a release newer than the applied command has entered the device's link. */
+    private final boolean[] hasReleaseInTransit;
+
     ExemptionChecker(RunFacts facts) {
         super(Promise.P6, facts);
         exemptSinceMicros = new long[facts.devices.getCount()];
         optedOutSinceMicros = new long[facts.devices.getCount()];
+        hasReleaseInTransit = new boolean[facts.devices.getCount()];
         Arrays.fill(optedOutSinceMicros, RunFacts.NEVER);
         Arrays.setAll(exemptSinceMicros, device -> {
             DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
@@ -49,8 +53,16 @@ final class ExemptionChecker extends PromiseChecker {
         switch (row.kind()) {
             case OPTED_OUT -> optedOutSinceMicros[device] = Math.min(optedOutSinceMicros[device], row.timeMicros());
             case OPTED_IN -> optedOutSinceMicros[device] = RunFacts.NEVER;
-            case TRANSMITTED -> checkExempt(device, row, isCurtailment, facts.getTransitMicros());
-            case APPLIED -> checkExempt(device, row, isCurtailment, 0);
+            case TRANSMITTED -> {
+                hasReleaseInTransit[device] |=
+                        command != null && !isCurtailment && facts.deviceStates.compareWithApplied(device, command) > 0;
+                checkExempt(device, row, isCurtailment, facts.getTransitMicros());
+            }
+            case APPLIED -> {
+                hasReleaseInTransit[device] = false;
+                checkExempt(device, row, isCurtailment, 0);
+            }
+            case LINK_DOWN, REBOOTED -> checkReleased(device, row.timeMicros());
             default -> {}
         }
         boolean isObeyed = row.kind() == DeviceLogKind.CURTAILMENT_STARTED
@@ -64,6 +76,7 @@ final class ExemptionChecker extends PromiseChecker {
     void finishCheck() {
         for (int device = 0; device < optedOutSinceMicros.length; device++) {
             checkStopped(device, facts.endMicros);
+            checkReleased(device, facts.endMicros);
         }
     }
 
@@ -75,6 +88,16 @@ final class ExemptionChecker extends PromiseChecker {
                     !isCurtailment,
                     () -> describeRow(row) + ": exempt or opted out since "
                             + (sinceMicros == 0 ? "the start" : "received_us=" + sinceMicros));
+        }
+    }
+
+    private void checkReleased(int device, long nowMicros) {
+        if (facts.deviceStates.holdsCurtailment[device]
+                && facts.hasMadeContact(device, exemptSinceMicros[device], nowMicros)) {
+            require(
+                    hasReleaseInTransit[device],
+                    () -> "device_id=%s was online until time_us=%d, but was sent no release after its exemption"
+                            .formatted(facts.devices.getDeviceId(device), nowMicros));
         }
     }
 

@@ -22,6 +22,9 @@ final class RunFacts {
     /** How far region time may be from the reference clock. */
     static final long SERVER_SKEW_MICROS = MICROS_PER_SECOND;
 
+    /** More than two default keepalive intervals, so that an online device has made contact. */
+    private static final long CONTACT_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
+
     final HistorySource source;
     final long endMicros;
 
@@ -77,6 +80,14 @@ final class RunFacts {
     /** Returns how much later than a node's send a datagram may be logged as transmitted. */
     long getTransitMicros() {
         return MICROS_PER_SECOND + simulatorLagMicros;
+    }
+
+    /** Returns whether the device, as its rows so far show it, must have reached its region after {@code afterMicros}. */
+    boolean hasMadeContact(int device, long afterMicros, long nowMicros) {
+        long sinceMicros = nowMicros - CONTACT_TIMEOUT_MICROS;
+        return Math.max(afterMicros, deviceStates.onlineSinceMicros[device]) <= sinceMicros
+                && devices.getRegions(device).stream()
+                        .allMatch(region -> faults.canServe(region, sinceMicros, nowMicros));
     }
 
     static boolean isCommitted(OperatorRecord attempt) {

@@ -187,6 +187,15 @@ class DevicePromisesTest {
         }
 
         @Test
+        void detectsStartOnReceiptOfAnExpiryThatHasPassed() {
+            createCurtailedHistory(400)
+                    .deliverCommand(300, "s1", createCurtailment(11, 290))
+                    .addRow(300, "s1", CURTAILMENT_STARTED)
+                    .addRow(300, "s1", CURTAILMENT_ENDED)
+                    .assertViolates("device_id=s1", Promise.P5);
+        }
+
+        @Test
         void detectsLateEnd() {
             createCurtailedHistory(1000)
                     .addRow(700.5, "n1", CURTAILMENT_ENDED)
@@ -264,6 +273,25 @@ class DevicePromisesTest {
         }
 
         @Test
+        void detectsExemptDeviceThatIsNeverReleased() {
+            createCurtailedHistory(100)
+                    .exemptDevice(20, "n1", Outcome.ACKNOWLEDGED)
+                    .assertViolates("no release after its exemption", Promise.P6);
+        }
+
+        @Test
+        void acceptsExemptDeviceThatIsOfflineOrLosesItsRelease() {
+            createCurtailedHistory(100)
+                    .exemptDevice(20, "n1", Outcome.ACKNOWLEDGED)
+                    .addRow(30, "n1", LINK_DOWN)
+                    .assertLegal();
+            createCurtailedHistory(100)
+                    .exemptDevice(20, "n1", Outcome.ACKNOWLEDGED)
+                    .addRow(30, "n1", TRANSMITTED, createRelease(11))
+                    .assertKeeps(Promise.P6);
+        }
+
+        @Test
         void detectsTransmissionToDeviceExemptFromTheStart() {
             createCurtailedHistory(100)
                     .addRow(12, "exempt", TRANSMITTED, createCurtailment(10, 700))
@@ -283,6 +311,7 @@ class DevicePromisesTest {
                     .exemptDevice(20, "s1", Outcome.ACKNOWLEDGED)
                     .addRow(19, "s1", TRANSMITTED, createCurtailment(10, 700))
                     .addRow(21.1, "s1", APPLIED, createCurtailment(10, 700))
+                    .addRow(22, "s1", TRANSMITTED, createRelease(11))
                     .assertViolates("device_id=s1", Promise.P6);
         }
 
