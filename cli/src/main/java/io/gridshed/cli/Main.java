@@ -4,6 +4,7 @@ import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
+import io.gridshed.cli.bench.BenchCommand;
 import io.gridshed.cli.cluster.CertificateCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.ServerCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             ScenarioCommand.class,
+            BenchCommand.class,
             ClusterCommand.class,
             HistoryCommand.class,
             SimulateCommand.class,
