@@ -19,6 +19,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** After this many, the link gives up its session and tries another node. */
     private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
 
+    private static final int KEEPALIVE_TIMEOUT_MILLIS = 3_000;
     private static final int MAX_BACKOFF_MILLIS = 20_000;
     private static final int MAX_BACKOFF_EXPONENT = 8;
 
@@ -174,8 +175,15 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                     core.createSyncRequest(isPrimary, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
             link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
         }
-        link.deadlineMillis = nowMillis + computeBackoffMillis(link);
+        long minTimeoutMillis = link.isKeepaliveScheduled ? runtime.addJitter(getKeepaliveTimeoutMillis()) : 0;
+        link.isKeepaliveScheduled = false;
+        link.deadlineMillis = nowMillis + Math.max(minTimeoutMillis, computeBackoffMillis(link));
         sendOutput(link, session == null ? MessageKind.HELLO : MessageKind.SYNC);
+    }
+
+    /** Nodes answer keepalives last during a burst of commands, and early retransmissions would prolong the burst. */
+    private int getKeepaliveTimeoutMillis() {
+        return Math.min(KEEPALIVE_TIMEOUT_MILLIS, core.runtime.settings.keepaliveMillis() / 8);
     }
 
     /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
@@ -265,6 +273,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                         ? nowMillis + probeDelayMillis + KeepaliveSchedule.MARGIN_MILLIS
                         : keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis));
         link.probeDelayMillis = probeDelayMillis;
+        link.isKeepaliveScheduled = true;
     }
 
     /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */

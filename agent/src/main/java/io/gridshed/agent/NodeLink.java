@@ -16,6 +16,9 @@ final class NodeLink extends Exchange {
     /** The probe that the last sync asked for, or 0. */
     int probeDelayMillis;
 
+    /** Whether the scheduled attempt is a routine keepalive, for whose reply nothing waits. */
+    boolean isKeepaliveScheduled;
+
     NodeLink(NodeAddress node) {
         this.node = node;
     }
@@ -29,5 +32,6 @@ final class NodeLink extends Exchange {
     void scheduleExchange(long startMillis) {
         super.scheduleExchange(startMillis);
         probeDelayMillis = 0;
+        isKeepaliveScheduled = false;
     }
 }

@@ -44,6 +44,9 @@ final class NodeJavaOptions {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
+                // Compile the branches that only an event takes, so that the first event does not deoptimize.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:ActiveProcessorCount="
                         + Math.clamp(3L * coreCount / nodeCount, Math.min(2, coreCount), coreCount)));
         options.addAll(getHeapOptions());

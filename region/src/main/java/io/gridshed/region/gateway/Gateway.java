@@ -72,7 +72,7 @@ public final class Gateway implements AutoCloseable {
         List<Channel> peers = context.getPeers().stream()
                 .map(peer -> context.channels().getChannel(peer.id()))
                 .toList();
-        var publisher = new DigestPublisher(node.site(), peers);
+        var publisher = new DigestPublisher(node.site(), node.id(), peers);
         GatewayCore core = GatewayCore.create(
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
                 Runtime.getRuntime().availableProcessors(),
@@ -106,7 +106,7 @@ public final class Gateway implements AutoCloseable {
         publisher.startPublishing(observations);
         var gateway = new Gateway(
                 publisher,
-                new DigestService(node.site(), core.getRegistry(), observations),
+                new DigestService(node.site(), core.getRegistry(), observations, core::recordPeerDigest),
                 mqttTransport,
                 udpTransport);
         gateway.registerMetrics(context.metrics(), core.getCounters());

@@ -62,6 +62,20 @@ class PushTest {
     }
 
     @Test
+    void standbyLeavesLossesToPrimaryThatIsAlive() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
+        long standbyCount = cell.sumCounter(GatewayCounter.PUSHES_STANDBY);
+        cell.lossProbability = 0.15;
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(5000);
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+        assertThat(cell.sumCounter(GatewayCounter.PUSHES_STANDBY) - standbyCount)
+                .isLessThan(DEVICE_COUNT / 20);
+    }
+
+    @Test
     void stopsRetransmittingToUnreachableDevice() {
         var cell = SimulatedCell.connectDevices(1, Map.of());
         cell.lossProbability = 1;

@@ -217,7 +217,10 @@ final class SimulatedCell {
         private void publishDigest(Digest digest) {
             for (Node peer : nodes) {
                 if (peer.nodeIndex != nodeIndex && !peer.control.isCutOff && !control.isCutOff) {
-                    clock.scheduleTask(10, () -> Digests.applyDigest(digest, peer.observations));
+                    clock.scheduleTask(10, () -> {
+                        Digests.applyDigest(digest, peer.observations);
+                        peer.core.recordPeerDigest("north" + nodeIndex);
+                    });
                 }
             }
         }

@@ -6,10 +6,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,15 @@ public final class TableWriter<T> implements Closeable {
     private static final int BATCH_ROW_COUNT = 2048;
     private static final int QUEUE_BATCH_COUNT = 1024;
 
+    /**
+     * Rows come in bursts, and formatting a command's rows costs about a third as much as simulating it. So the thread
+     * waits this long after the first batch of a burst, and leaves the CPU to the work that is being timed.
+     */
+    private static final Duration WRITE_DELAY = Duration.ofSeconds(6);
+
     private final Path file;
     private final BlockingQueue<List<T>> batches = new ArrayBlockingQueue<>(QUEUE_BATCH_COUNT);
+    private final Semaphore flushRequests = new Semaphore(0);
     private final Thread thread;
     private List<T> batch = new ArrayList<>(BATCH_ROW_COUNT);
     private volatile @Nullable Exception failure;
@@ -48,6 +57,7 @@ public final class TableWriter<T> implements Closeable {
             submitBatch();
         }
         submitBatch(); // An empty batch ends the thread.
+        flushRequests.release();
         Uninterruptibles.joinUninterruptibly(thread);
         if (failure != null) {
             throw new IOException("Cannot write " + file + ": " + failure, failure);
@@ -57,13 +67,27 @@ public final class TableWriter<T> implements Closeable {
     private void submitBatch() {
         Uninterruptibles.putUninterruptibly(batches, batch);
         batch = new ArrayList<>(BATCH_ROW_COUNT);
+        if (batches.size() >= QUEUE_BATCH_COUNT / 2) {
+            flushRequests.release();
+        }
+    }
+
+    private List<T> takeBatch() {
+        List<T> rows = batches.poll();
+        if (rows == null) {
+            rows = Uninterruptibles.takeUninterruptibly(batches);
+            if (!rows.isEmpty() && Uninterruptibles.tryAcquireUninterruptibly(flushRequests, WRITE_DELAY)) {
+                flushRequests.drainPermits();
+            }
+        }
+        return rows;
     }
 
     private void writeBatches(HistoryTable<T> table, OutputStream output) {
-        List<T> rows = Uninterruptibles.takeUninterruptibly(batches);
+        List<T> rows = takeBatch();
         try (output;
                 var writer = new CsvWriter(output, table.getColumns())) {
-            for (; !rows.isEmpty(); rows = Uninterruptibles.takeUninterruptibly(batches)) {
+            for (; !rows.isEmpty(); rows = takeBatch()) {
                 for (T row : rows) {
                     table.writeCells(row, writer);
                     writer.endRow();

@@ -34,13 +34,15 @@ public final class DigestPublisher implements AutoCloseable {
     private static final Duration LINGER = Duration.ofMillis(6);
 
     private final String region;
+    private final String nodeId;
     private final Map<Channel, BlockingQueue<Digest>> queues;
     private final LongAdder droppedCount = new LongAdder();
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("gateway-digest-", 0).daemon().factory());
 
-    public DigestPublisher(String region, List<Channel> peers) {
+    public DigestPublisher(String region, String nodeId, List<Channel> peers) {
         this.region = region;
+        this.nodeId = nodeId;
         queues = Maps.toMap(peers, _ -> new ArrayBlockingQueue<>(QUEUE_CAPACITY));
     }
 
@@ -90,6 +92,7 @@ public final class DigestPublisher implements AutoCloseable {
                     .withDeadlineAfter(PUBLISH_TIMEOUT)
                     .publishDigests(PublishDigestsRequest.newBuilder()
                             .setRegion(region)
+                            .setNodeId(nodeId)
                             .addAllDigests(digests)
                             .build());
         } catch (StatusRuntimeException e) {

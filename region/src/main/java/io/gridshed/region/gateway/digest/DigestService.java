@@ -10,14 +10,19 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.function.Consumer;
 
 /** Receives the digests of the other nodes of the cell, and gives a node that has just started all observations. */
 public final class DigestService extends GatewayServiceGrpc.GatewayServiceImplBase {
     private final String region;
     private final DeviceRegistry registry;
     private final DeviceObservations observations;
+    private final Consumer<String> senderListener;
 
-    public DigestService(String region, DeviceRegistry registry, DeviceObservations observations) {
+    /** @param senderListener receives the node identifier of each peer that publishes */
+    public DigestService(
+            String region, DeviceRegistry registry, DeviceObservations observations, Consumer<String> senderListener) {
+        this.senderListener = senderListener;
         this.region = region;
         this.registry = registry;
         this.observations = observations;
@@ -27,6 +32,7 @@ public final class DigestService extends GatewayServiceGrpc.GatewayServiceImplBa
     public void publishDigests(PublishDigestsRequest request, StreamObserver<PublishDigestsResponse> response) {
         if (!rejectOtherRegion(request.getRegion(), response)) {
             request.getDigestsList().forEach(digest -> Digests.applyDigest(digest, observations));
+            senderListener.accept(request.getNodeId());
             response.onNext(PublishDigestsResponse.getDefaultInstance());
             response.onCompleted();
         }

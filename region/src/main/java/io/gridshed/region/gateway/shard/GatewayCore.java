@@ -34,6 +34,7 @@ public final class GatewayCore {
     private final GatewayCounters counters = new GatewayCounters();
     private final BarrierScheduler barriers;
     private final BacklogCreditAllocator credits;
+    private final PeerLiveness peerLiveness = new PeerLiveness();
     private final long originNanos;
     private final List<GatewayShard> shards = new ArrayList<>();
     private final List<BacklogWorker> backlogWorkers = new ArrayList<>();
@@ -120,6 +121,15 @@ public final class GatewayCore {
     /** Returns the monotonic time since the core was created. */
     public long getMonotonicMillis() {
         return (getTimeSource().getMonotonicNanos() - originNanos) / 1_000_000;
+    }
+
+    /** Notes that a digest of another node has arrived. */
+    public void recordPeerDigest(String nodeId) {
+        peerLiveness.recordDigest(nodeId, getMonotonicMillis());
+    }
+
+    PeerLiveness getPeerLiveness() {
+        return peerLiveness;
     }
 
     GatewayDependencies getDependencies() {

@@ -70,7 +70,9 @@ public final class GatewayShard implements Worker {
         if (pushes.sendCurtailments() || hadConfirmations) {
             return true;
         }
-        return syncs.sendReplies(nowMillis) || requestQueue.runTasks() || uploads.runOnce(nowMillis);
+        // Uploads get a turn even while requests wait. Left unanswered, they would come back as more requests.
+        boolean hadSyncWork = syncs.sendReplies(nowMillis) || requestQueue.runTasks();
+        return uploads.runOnce(nowMillis) || hadSyncWork;
     }
 
     /**

@@ -64,7 +64,7 @@ final class ObservationRecorder {
             long commandIndex = shadows.getCommandIndex(deviceIndex);
             if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
                 core.getCounters().increment(GatewayCounter.COMMANDS_CONFIRMED);
-                pushes.handleCommandConfirmed();
+                pushes.handleCommandConfirmed(core.getLayout().getSlot(deviceIndex));
                 isUrgent = true;
             }
         }

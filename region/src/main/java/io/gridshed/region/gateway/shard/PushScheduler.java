@@ -37,6 +37,13 @@ final class PushScheduler {
     private static final int MAX_EXAMINED_COUNT = 2048;
 
     private static final int RETRANSMISSION_TICK_MILLIS = 10;
+
+    /** A deferred retry is examined again after at most this long, because the queueing delay may have fallen. */
+    private static final int MAX_DEFERRAL_MILLIS = 150;
+
+    /** A primary that is alive retransmits by itself, and may merely be busier than its standby. */
+    private static final int LIVE_PRIMARY_DELAY_FACTOR = 4;
+
     private static final int PROBE_TICK_MILLIS = 500;
     private static final byte BEFORE_STANDBY_DELAY = -1;
 
@@ -58,6 +65,7 @@ final class PushScheduler {
     private final PushQueues releases = new PushQueues(false, new SlotQueue(), new SlotQueue());
     private final PushQueues curtailments = new PushQueues(true, new SlotQueue(), new SlotQueue());
     private final RetryBudget retryBudget;
+    private final QueueingDelayEstimator queueingDelay = new QueueingDelayEstimator();
     private final double pushesPerMillisecond;
 
     /** Per slot: whether a push is due. A queue entry without this is stale. */
@@ -89,6 +97,7 @@ final class PushScheduler {
                 pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
                 Math.max(1, MAX_BURST_MILLIS * pushesPerMillisecond));
         retryBudget.advanceBy(newMillis - nowMillis);
+        queueingDelay.advanceBy(newMillis - nowMillis);
         nowMillis = newMillis;
         timers.advanceTo(nowMillis, this::enqueueIfUnconfirmed);
         probeTimers.advanceTo(nowMillis, slot -> {
@@ -117,8 +126,11 @@ final class PushScheduler {
         }
     }
 
-    void handleCommandConfirmed() {
+    void handleCommandConfirmed(int slot) {
         retryBudget.recordConfirmation();
+        if (slot < attemptCounts.length && attemptCounts[slot] > 0 && attemptCounts[slot] < MAX_ATTEMPTS) {
+            queueingDelay.recordConfirmation(slot, getRoundTripMillis(slot), nowMillis);
+        }
     }
 
     /** Counts a sync reply with an unconfirmed command as its first transmission, so that a lost one is repeated. */
@@ -191,6 +203,9 @@ final class PushScheduler {
         if (isStandby && !isProbe && deferStandbyPush(slot)) {
             return false;
         }
+        if (!isProbe && deferRetry(slot)) {
+            return false;
+        }
         DesiredState state = shadows.getDesiredState(deviceIndex);
         if (state.isCurtailment()) {
             if (!hasBarrier) {
@@ -224,19 +239,44 @@ final class PushScheduler {
         }
         if (settings.pushMode() == PushMode.DELAYED_STANDBY) {
             attemptCounts[slot] = 0;
+            queueingDelay.recordTimeoutStart(slot, nowMillis);
             timers.scheduleTimer(slot, settings.standbyPushDelayMs());
         }
         return true;
     }
 
+    /** Returns whether the previous push, or the primary's, is probably still queued, and then restarts the timer. */
+    private boolean deferRetry(int slot) {
+        if (attemptCounts[slot] == BEFORE_STANDBY_DELAY || attemptCounts[slot] >= MAX_ATTEMPTS) {
+            return false;
+        }
+        int remainingMillis = queueingDelay.getRemainingMillis(slot, computeTimeoutMillis(slot), nowMillis);
+        if (remainingMillis <= RETRANSMISSION_TICK_MILLIS) {
+            return false;
+        }
+        timers.scheduleTimer(slot, Math.min(remainingMillis, MAX_DEFERRAL_MILLIS));
+        return true;
+    }
+
+    private int computeTimeoutMillis(int slot) {
+        if (attemptCounts[slot] == 0) {
+            return core.getSettings().standbyPushDelayMs()
+                    * (core.getPeerLiveness().areAllPeersAlive(nowMillis) ? LIVE_PRIMARY_DELAY_FACTOR : 1);
+        }
+        int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, 2 * getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
+        return timeoutMillis << Math.max(0, attemptCounts[slot] - ATTEMPTS_BEFORE_BACKOFF);
+    }
+
+    private int getRoundTripMillis(int slot) {
+        int roundTripMillis = sessions.getRoundTripMillis(slot);
+        return roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis;
+    }
+
     private void recordAttempt(int slot, int attemptCount) {
         attemptCounts[slot] = (byte) attemptCount;
         if (attemptCount < MAX_ATTEMPTS) {
-            int roundTripMillis = sessions.getRoundTripMillis(slot);
-            int timeoutMillis = Math.max(
-                    MIN_TIMEOUT_MILLIS,
-                    2 * (roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis) + TIMEOUT_MARGIN_MILLIS);
-            timers.scheduleTimer(slot, timeoutMillis << Math.max(0, attemptCount - ATTEMPTS_BEFORE_BACKOFF));
+            queueingDelay.recordTimeoutStart(slot, nowMillis);
+            timers.scheduleTimer(slot, computeTimeoutMillis(slot));
         }
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.region.gateway.udp;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.api.node.FatalErrors;
+import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.region.gateway.coap.DatagramInput;
 import io.gridshed.region.gateway.shard.Worker;
 import io.netty.channel.ChannelFuture;
@@ -20,6 +21,12 @@ import java.util.concurrent.locks.LockSupport;
 final class WorkerThread implements AutoCloseable {
     /** With a poll interval of 0, the longest wait for timers and for tasks from other threads. */
     private static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /**
+     * A burst keeps every worker busy. The threads of read barriers and of the compiler must still run at once, or the
+     * send window closes and the burst runs in unoptimized code.
+     */
+    private static final int NICE_INCREMENT = 8;
 
     private final Worker worker;
     private final UdpSocket socket;
@@ -68,6 +75,7 @@ final class WorkerThread implements AutoCloseable {
         while (!binding.isDone()) {
             eventLoop.runNow();
         }
+        ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
         finishedBinding.complete(binding);
         while (binding.isSuccess() && !isClosed) {
             runPass();

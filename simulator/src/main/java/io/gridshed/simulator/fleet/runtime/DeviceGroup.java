@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The devices of one event loop. Call it on that loop, or while the loop is not running. */
 public final class DeviceGroup implements EventLoop.Worker, Closeable {
-    private static final int DEVICES_PER_SOCKET = 32_768;
+    private static final int DEVICES_PER_SOCKET = 16_384;
     private static final int MIN_SOCKET_COUNT = 4;
     private static final double OVERRIDE_APPLIANCE_HOURS = 8;
 

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.fleet.timer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -26,6 +27,9 @@ public final class EventLoop {
 
     /** A wake-up costs as much as several exchanges, so a loop that is not behind lets a few ticks accumulate. */
     private static final long EXTRA_SLEEP_MICROS = 3000;
+
+    /** Busy loops must not delay the proxies between the servers, or the servers' own control threads. */
+    private static final int NICE_INCREMENT = 6;
 
     private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -67,6 +71,7 @@ public final class EventLoop {
     public void startThread(String name, Worker worker) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
+                ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
                 while (!isStopping) {
                     runIteration(worker);
                 }
