@@ -33,7 +33,10 @@ run_cli() {
     # Compile the branches that only an event takes, so that the first event does not deoptimize.
     simulator_options+=" -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
     [[ $OSTYPE != linux* ]] || simulator_options+=" -XX:+UseTransparentHugePages"
+  elif [[ ${1:-} == simulate ]]; then
+    simulator_options="-XX:+UseSerialGC -Xmx1g -Xmn512m"
   fi
+  # The simulate command opens java.lang to schedule virtual threads itself.
   # shellcheck disable=SC2086 # Each variable holds several options.
   CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     --add-opens=java.base/java.lang=ALL-UNNAMED \

@@ -102,6 +102,21 @@ class ReconciliationTest {
     }
 
     @Test
+    void answersAReplayAsPendingOnlyFromCurrentState() {
+        createEvent();
+        south.isReachable = false;
+        shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        log.setAvailable(false);
+
+        assertThatThrownBy(() -> shortTimeoutServices
+                        .events()
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE))
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
+    }
+
+    @Test
     void refusesAnEventForACutOffRegionAlsoWhenItIsReplayed() {
         south.isReachable = false;
         EventRequest request =

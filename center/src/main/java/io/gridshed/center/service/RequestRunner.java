@@ -21,6 +21,7 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -46,16 +47,15 @@ final class RequestRunner {
         String detail = Mappers.JSON.valueToTree(arguments).toString();
         ByteString fingerprint = ByteString.copyFrom(
                 Hashing.sha256().hashString(action + " " + detail, UTF_8).asBytes());
-        Decision decision = replica.read(state -> state.findDecision(caller.requestId()))
-                .orElseGet(() -> {
-                    OperatorRequest.Builder request = OperatorRequest.newBuilder()
-                            .setRequestId(caller.requestId())
-                            .setFingerprint(fingerprint)
-                            .setPrincipal(caller.principal())
-                            .setAction(action)
-                            .setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
-                    return appendRequest(request, setOperation);
-                });
+        Decision decision = findDecision(caller.requestId()).orElseGet(() -> {
+            OperatorRequest.Builder request = OperatorRequest.newBuilder()
+                    .setRequestId(caller.requestId())
+                    .setFingerprint(fingerprint)
+                    .setPrincipal(caller.principal())
+                    .setAction(action)
+                    .setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
+            return appendRequest(request, setOperation);
+        });
         if (!decision.getFingerprint().equals(fingerprint)) {
             throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
                     "The idempotency key '%s' was used for a different request".formatted(caller.requestId()));
@@ -107,6 +107,22 @@ final class RequestRunner {
         return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
     }
 
+    /** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
+    private Optional<Decision> findDecision(String requestId) {
+        Optional<Decision> decision = replica.read(state -> state.findDecision(requestId));
+        if (decision.isPresent()
+                && !replica.read(state -> DeliveryProgress.of(decision.get(), state))
+                        .pendingRegions()
+                        .isEmpty()) {
+            try {
+                replica.awaitBarrier();
+            } catch (LogUnavailableException e) {
+                throw createUnknownOutcome(requestId, e);
+            }
+        }
+        return decision;
+    }
+
     private Decision appendRequest(OperatorRequest.Builder request, Consumer<OperatorRequest.Builder> setOperation) {
         try {
             setOperation.accept(request);
@@ -114,12 +130,16 @@ final class RequestRunner {
                     replica.append(CenterEntry.newBuilder().setRequest(request)));
         } catch (LogUnavailableException | OutcomeUnknownException e) {
             // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.
-            throw new ProblemException(ProblemType.OUTCOME_UNKNOWN
-                    .createProblem(
-                            "The center could not confirm a commit (%s). Repeat the request with the idempotency key '%s'."
-                                    .formatted(e.getMessage(), request.getRequestId()))
-                    .withOutcome("unknown", request.getRequestId(), null));
+            throw createUnknownOutcome(request.getRequestId(), e);
         }
+    }
+
+    private static ProblemException createUnknownOutcome(String requestId, RuntimeException cause) {
+        return new ProblemException(ProblemType.OUTCOME_UNKNOWN
+                .createProblem(
+                        "The center could not confirm a commit (%s). Repeat the request with the idempotency key '%s'."
+                                .formatted(cause.getMessage(), requestId))
+                .withOutcome("unknown", requestId, null));
     }
 
     private static ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedRegions) {

@@ -38,6 +38,19 @@ public record RegionEvent(
         return revisions.getLast().spec();
     }
 
+    /**
+     * Returns the newest revision that took effect: the present one, or the one with which the event stopped running. A
+     * later cancel raises the revision of {@link #getSpec} past amends that were ignored.
+     */
+    public int getEffectiveRevision() {
+        return revisions.stream()
+                .filter(revision -> revision.phase() != EventPhase.EVENT_PHASE_RUNNING)
+                .findFirst()
+                .orElseGet(revisions::getLast)
+                .spec()
+                .getRevision();
+    }
+
     public EventPhase getPhase() {
         return revisions.getLast().phase();
     }

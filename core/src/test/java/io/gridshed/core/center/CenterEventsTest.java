@@ -131,6 +131,23 @@ class CenterEventsTest {
     }
 
     @Test
+    void keepsReportingAnIgnoredAmendAsRefusedAfterALaterCancel() {
+        submit(createEvent(200));
+        center.deliverEvents("north", "south");
+        cancelLocally("south");
+        Decision amendment = amend(100);
+        center.deliverEvents("north", "south");
+
+        Decision cancel =
+                center.submit(OperatorRequest.newBuilder().setCancelEvents(CancelEvents.getDefaultInstance()));
+        center.deliverEvents("north", "south");
+
+        assertThat(center.getProgress(amendment))
+                .isEqualTo(new DeliveryProgress(List.of("north"), List.of(), List.of("south")));
+        assertThat(center.getProgress(cancel).effectiveRegions()).containsExactly("north", "south");
+    }
+
+    @Test
     void ignoresARebalanceThatWasComputedBeforeAnAmend() {
         submit(createEvent(200));
         amend(100);

@@ -140,7 +140,7 @@ final class CenterFixture {
                                 .setRegion(region)
                                 .setCellId(getCell(region).getHeader().getCellId())
                                 .setDeliveredRevision(delivery.spec().getRevision())
-                                .setAppliedRevision(event.getSpec().getRevision())
+                                .setAppliedRevision(event.getEffectiveRevision())
                                 .setIsCancelledLocally(event.isCancelledLocally())));
             }
         }

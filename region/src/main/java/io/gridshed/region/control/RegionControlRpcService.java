@@ -78,10 +78,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             DeliverEventResponse.Builder response = DeliverEventResponse.newBuilder()
                     .setResult(control.deliverEvent(spec).join());
             state.findEvent(spec.getEventId())
-                    .ifPresent(
-                            event -> response.setAppliedRevision(event.getSpec().getRevision())
-                                    .setIsCancelledLocally(event.isCancelledLocally())
-                                    .setPhase(event.getPhase()));
+                    .ifPresent(event -> response.setAppliedRevision(event.getEffectiveRevision())
+                            .setIsCancelledLocally(event.isCancelledLocally())
+                            .setPhase(event.getPhase()));
             return response.build();
         });
     }
