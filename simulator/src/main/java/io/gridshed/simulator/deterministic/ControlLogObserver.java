@@ -57,6 +57,8 @@ record ControlLogObserver(String region, RunObserver observer) {
     }
 
     private static String formatMessage(MessageOrBuilder message) {
-        return TextFormat.printer().emittingSingleLine(true).printToString(message);
+        String text = TextFormat.printer().emittingSingleLine(true).printToString(message);
+        // A cell's identifier is the one value that the seed does not determine. Nothing depends on its content.
+        return text.replaceAll("cell_id: \"[^\"]*\"", "cell_id: ...");
     }
 }

@@ -123,7 +123,12 @@ final class SimulatedHome extends HomeHardware {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
         if (agent != null && message != null) {
             countArrival(message);
+            DesiredState previousState = getAppliedState();
             agent.receiveMessage(message, getDeviceMillis());
+            if (!isRecordedAsOnline && !getAppliedState().equals(previousState)) {
+                // The checkers take an applied command as proof of a working link.
+                recordRow(DeviceLogKind.LINK_DOWN, null, 0);
+            }
             scheduleWakeUp();
         }
     }
