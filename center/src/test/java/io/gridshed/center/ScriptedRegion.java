@@ -51,7 +51,10 @@ final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlService
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
         respond(
                 observer,
-                () -> CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).build());
+                () -> CapacityQuote.newBuilder()
+                        .setCapacityWatts(capacityWatts)
+                        .setSustainedCapacityWatts(capacityWatts)
+                        .build());
     }
 
     @Override

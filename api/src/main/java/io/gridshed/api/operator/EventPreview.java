@@ -24,13 +24,19 @@ public record EventPreview(
         List<Region> regions,
         List<String> unreachableRegions,
         List<String> warnings) {
-    /** One region's quote. {@code hourlyCapacityMw} has one value per hour from the start. */
+    /**
+     * One region's quote.
+     *
+     * @param hourlyCapacityMw one value per hour from the start, if every device were commanded at the start
+     * @param unmeasuredFraction the share of that forecast that no earlier event has measured; it may be off by half
+     */
     public record Region(
             String region,
             ZoneId timeZone,
             double shareMw,
             double capacityMw,
             List<Double> hourlyCapacityMw,
+            double unmeasuredFraction,
             long candidateCount,
             long deviceCount,
             long homeCount) {}

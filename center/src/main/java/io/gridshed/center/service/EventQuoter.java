@@ -34,13 +34,11 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
 final class EventQuoter {
@@ -96,7 +94,9 @@ final class EventQuoter {
                 .forEach((region, quote) ->
                         regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
         double initialWatts = capacities.values().stream().reduce(0.0, Double::sum);
-        double sustainedWatts = computeSustainedWatts(quotes.byRegion().values(), initialWatts);
+        double sustainedWatts = quotes.byRegion().values().stream()
+                .mapToDouble(CapacityQuote::getSustainedCapacityWatts)
+                .sum();
         return new EventPreview(
                 RegionViews.toMegawatts(draft.getTargetWatts()),
                 Instant.ofEpochMilli(draft.getStartMillis()),
@@ -195,21 +195,9 @@ final class EventQuoter {
                 quote.getHourlyCapacityWattsList().stream()
                         .map(RegionViews::toMegawatts)
                         .toList(),
+                quote.getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
                 replica.read(CenterState::getDirectory).estimateHomeCount(region, scope, deviceCount));
-    }
-
-    /** Returns the lowest total over the start and the hours of the event. */
-    private static double computeSustainedWatts(Collection<CapacityQuote> quotes, double initialWatts) {
-        int hourCount = quotes.stream()
-                .mapToInt(CapacityQuote::getHourlyCapacityWattsCount)
-                .max()
-                .orElse(0);
-        return IntStream.range(0, hourCount)
-                .mapToDouble(hour -> quotes.stream()
-                        .mapToDouble(quote -> Iterables.get(quote.getHourlyCapacityWattsList(), hour, 0.0))
-                        .sum())
-                .reduce(initialWatts, Math::min);
     }
 }

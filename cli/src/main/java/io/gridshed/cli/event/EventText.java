@@ -16,6 +16,8 @@ final class EventText {
     private static final DateTimeFormatter LOCAL_TIME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm z", Locale.ENGLISH);
 
+    private static final double MAXIMUM_UNMEASURED_FRACTION = 0.1;
+
     private EventText() {}
 
     static void printPreview(EventPreview preview, PrintWriter out) {
@@ -44,6 +46,10 @@ final class EventText {
                     region.hourlyCapacityMw());
         }
         table.print(out);
+        if (preview.regions().stream().anyMatch(region -> region.unmeasuredFraction() > MAXIMUM_UNMEASURED_FRACTION)) {
+            out.println();
+            out.println("No earlier event has measured part of this forecast, so the capacity may be off by half.");
+        }
     }
 
     static void printStatus(EventStatus status, PrintWriter out) {

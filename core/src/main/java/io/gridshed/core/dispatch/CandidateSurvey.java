@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param design has no order key yet
  * @param eligibleCount the devices that would be candidates if all were reporting
  */
-record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
+record CandidateSurvey(EventDesign design, Strata strata, DurationLimits durationLimits, int eligibleCount) {
     /** A class is split only if both parts have this many members, which keeps control groups large. */
     private static final int MINIMUM_SPLIT_COUNT = 1000;
 
@@ -46,7 +46,8 @@ record CandidateSurvey(EventDesign design, Strata strata, int eligibleCount) {
         var histogram = new Histogram(reports, heldByOthers, eligible.isEmpty() ? 0 : eligible.last() + 1);
         eligible.forEach((int deviceIndex) -> histogram.addDevice(deviceIndex));
         EventDesign design = histogram.createDesign();
-        return new CandidateSurvey(design, Strata.fromDesign(design), eligible.getCardinality());
+        Strata strata = Strata.fromDesign(design);
+        return new CandidateSurvey(design, strata, new DurationLimits(state, strata), eligible.getCardinality());
     }
 
     /** Returns the events other than {@code spec}'s that may still hold devices. */

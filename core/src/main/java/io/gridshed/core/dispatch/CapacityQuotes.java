@@ -1,9 +1,14 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.Stats;
+import com.google.common.primitives.Doubles;
 import io.gridshed.core.dispatch.SupplyCurve.Allocation;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.SupplyPoint;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.Arrays;
 import java.util.List;
 
 /** Turns a supply curve into the answer to a quote or preview. */
@@ -25,26 +30,56 @@ final class CapacityQuotes {
                 .setDispatchableCount(points.getLast().getDeviceCount())
                 .setCapacityWatts(supply.getCapacityWatts())
                 .addAllSupplyCurve(points);
-        Allocation everything = supply.allocateWatts(Double.POSITIVE_INFINITY);
+        long periodMillis = ResponseCurves.getPeriodMillis(settings);
         int periodCount = Math.clamp(
-                Math.ceilDiv(spec.getEndMillis() - spec.getStartMillis(), ResponseCurves.getPeriodMillis(settings)),
+                Math.ceilDiv(spec.getEndMillis() - spec.getStartMillis(), periodMillis),
                 1,
                 MAXIMUM_HOUR_COUNT * ResponseCurves.PERIODS_PER_HOUR);
-        for (int firstPeriod = 0; firstPeriod < periodCount; firstPeriod += ResponseCurves.PERIODS_PER_HOUR) {
-            var hourWatts = new Moments();
-            for (int period = firstPeriod;
-                    period < Math.min(periodCount, firstPeriod + ResponseCurves.PERIODS_PER_HOUR);
-                    period++) {
-                double watts = 0;
-                for (int i = 0; i < survey.strata().getStratumCount(); i++) {
-                    watts += everything.unusedCounts()[i]
-                            * survey.design().getStrata(i).getControllableWatts()
-                            * curves.getRatio(survey.strata().getDeviceType(i), period);
-                }
-                hourWatts.addValue(watts);
+        Allocation everything = supply.allocateWatts(Double.POSITIVE_INFINITY);
+        var periodWatts = new double[periodCount];
+        double totalControllableWatts = 0;
+        double unmeasuredWatts = 0;
+        for (int i = 0; i < survey.strata().getStratumCount(); i++) {
+            DeviceType type = survey.strata().getDeviceType(i);
+            double controllableWatts =
+                    everything.unusedCounts()[i] * survey.design().getStrata(i).getControllableWatts();
+            for (int period = 0; period < periodCount; period++) {
+                ResponseCurves.Response response = curves.predictResponse(
+                        type,
+                        period,
+                        index -> survey.durationLimits().computeRotatedFraction(type, (index + 0.5) * periodMillis));
+                periodWatts[period] += controllableWatts * response.ratio();
+                totalControllableWatts += controllableWatts;
+                unmeasuredWatts += response.isMeasured() ? 0 : controllableWatts;
             }
-            quote.addHourlyCapacityWatts(hourWatts.getMean());
         }
-        return quote.build();
+        for (List<Double> hour : Lists.partition(Doubles.asList(periodWatts), ResponseCurves.PERIODS_PER_HOUR)) {
+            quote.addHourlyCapacityWatts(Math.max(0, Stats.meanOf(hour)));
+        }
+        return quote.setSustainedCapacityWatts(computeSustainedWatts(periodWatts))
+                .setUnmeasuredFraction(unmeasuredWatts / Math.max(1, totalControllableWatts))
+                .build();
+    }
+
+    /**
+     * Returns the highest constant shed, if each period starts just enough unused devices to make up for the decay and
+     * rebound of the earlier ones.
+     *
+     * @param periodWatts the shed in each period if all devices started in the first
+     */
+    static double computeSustainedWatts(double[] periodWatts) {
+        if (periodWatts[0] <= 0) {
+            return 0;
+        }
+        // The share of all devices that starts in each period, per watt of target.
+        var startedFractions = new double[periodWatts.length];
+        for (int period = 0; period < periodWatts.length; period++) {
+            double shedWatts = 0;
+            for (int start = 0; start < period; start++) {
+                shedWatts += startedFractions[start] * periodWatts[period - start];
+            }
+            startedFractions[period] = Math.max(0, 1 - shedWatts) / periodWatts[0];
+        }
+        return 1 / Arrays.stream(startedFractions).sum();
     }
 }

@@ -16,9 +16,6 @@ import org.roaringbitmap.RoaringBitmap;
  * new leader rebuilds it. Not thread-safe.
  */
 final class EventIndex {
-    /** Devices leave over this last part of their duration limit. Otherwise a whole round would leave at one instant. */
-    private static final double ROTATION_WINDOW_FRACTION = 0.25;
-
     private final EventDesign design;
     private final Strata strata;
     private final List<KeyedOrder> orders;
@@ -133,7 +130,7 @@ final class EventIndex {
             return Integer.MAX_VALUE;
         }
         double uniform = (HashCommon.murmurHash3(design.getOrderKey() + deviceIndex) >>> 11) * 0x1.0p-53;
-        double durationMillis = limitMillis * (1 - ROTATION_WINDOW_FRACTION * uniform);
+        double durationMillis = limitMillis * (1 - DurationLimits.ROTATION_WINDOW_FRACTION * uniform);
         return (int) ((beginMillis - design.getSurveyMillis() + durationMillis) / 1000);
     }
 }

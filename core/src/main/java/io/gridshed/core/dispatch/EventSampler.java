@@ -60,7 +60,8 @@ final class EventSampler {
                 sample.addControlDevice(deviceIndex);
             }
             if (initialCohort.get(deviceIndex)) {
-                sample.addInitialCohortDevice(deviceIndex, initialBeginMillis);
+                sample.addInitialCohortDevice(
+                        deviceIndex, initialBeginMillis, index.isRotationDue(deviceIndex, reports.nowMillis()));
             }
         });
         return samples;
@@ -126,7 +127,7 @@ final class EventSampler {
 
     /**
      * Returns the devices whose response later previews use: those selected first, unless the system itself released
-     * them. Residents who opted out stay in, since they are part of what an event delivers. Once the system has released
+     * them. Residents who opted out and devices that reached their duration limit stay in, since they are part of what an event delivers. Once the system has released
      * many, those residents would be over-represented, and the result is empty.
      */
     private RoaringBitmap findInitialCohort() {
@@ -134,7 +135,9 @@ final class EventSampler {
         RoaringBitmap cohort = initial.clone();
         for (AssignmentChange change : event.changes()) {
             if (change.cause() != AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT) {
-                cohort.andNot(change.releasedDevices());
+                cohort.andNot(Bitmaps.filterBitmap(
+                        RoaringBitmap.and(cohort, change.releasedDevices()),
+                        deviceIndex -> !index.isRotationDue(deviceIndex, change.timeMillis())));
             }
         }
         return cohort.getCardinality() >= MINIMUM_INITIAL_COHORT_FRACTION * initial.getCardinality()

@@ -7,17 +7,35 @@ import io.gridshed.protocol.message.DeviceType;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * For each device type, the shed by time since a curtailment began, relative to the controllable power before it.
- * Each period comes from the newest event that measured it, and otherwise from a default.
+ * Each period is a mean over the events that measured it, weighted by precision and recency, and otherwise a default.
+ * It includes the rebound of devices that reach their program's duration limit, and so may be negative.
  */
 final class ResponseCurves {
     static final int PERIODS_PER_HOUR = 12;
 
-    /** A sample is used only if both arms had this many reports. */
-    private static final int MINIMUM_REPORT_COUNT = 300;
+    /** With fewer reporting controls, the variance of a mostly idle load is unreliable. */
+    private static final int MINIMUM_CONTROL_COUNT = 100;
+
+    /** A ratio with a larger standard error is worse than the default. */
+    private static final double MAXIMUM_STANDARD_ERROR = 0.5;
+
+    /** The first round relies on a single period, so that period must be more precise. */
+    private static final double MAXIMUM_INITIAL_STANDARD_ERROR = 0.15;
+
+    /** The assumed standard deviation of the change in a true ratio from one event to the next. */
+    private static final double EVENT_TO_EVENT_DEVIATION = 0.03;
+
+    /** Measurements whose rotated fractions differ by more than this were made under different duration limits. */
+    private static final double ROTATED_FRACTION_TOLERANCE = 0.15;
+
+    /** The default extra load in the hour after a release, relative to the controllable power. */
+    private static final double DEFAULT_REBOUND_RATIO = 0.5;
 
     private static final int CONSULTED_EVENT_COUNT = 10;
 
@@ -28,18 +46,41 @@ final class ResponseCurves {
             DeviceType.BATTERY, new double[] {1, 1, 0},
             DeviceType.EV_CHARGER, new double[] {1});
 
-    private final Map<DeviceType, TreeMap<Integer, Double>> measuredRatios = new EnumMap<>(DeviceType.class);
+    /** The shed in one period, relative to the controllable power. */
+    record Response(double ratio, boolean isMeasured) {}
+
+    /** @param rotatedFraction the share of the measured devices that were past their duration limit */
+    private record Measurement(double ratio, double variance, double rotatedFraction) {
+        boolean matchesRotation(double otherFraction) {
+            return Math.abs(rotatedFraction - otherFraction) <= ROTATED_FRACTION_TOLERANCE;
+        }
+
+        /** One step of a Kalman filter for a random walk. */
+        Measurement combineWith(Measurement newer) {
+            if (!matchesRotation(newer.rotatedFraction)) {
+                return newer;
+            }
+            double priorVariance = variance + EVENT_TO_EVENT_DEVIATION * EVENT_TO_EVENT_DEVIATION;
+            double gain = priorVariance / (priorVariance + newer.variance);
+            return new Measurement(ratio + gain * (newer.ratio - ratio), gain * newer.variance, newer.rotatedFraction);
+        }
+    }
+
+    private final Map<DeviceType, TreeMap<Integer, Measurement>> measurementsByType = new EnumMap<>(DeviceType.class);
 
     /** @param events oldest first */
     ResponseCurves(List<RegionEvent> events) {
         for (RegionEvent event : events.subList(Math.max(0, events.size() - CONSULTED_EVENT_COUNT), events.size())) {
             for (ResponseSample sample : event.controllerState().getResponseSamplesList()) {
-                if (sample.getReportCount() >= MINIMUM_REPORT_COUNT && sample.getControllableWatts() > 0) {
-                    measuredRatios
-                            .computeIfAbsent(DeviceType.valueOf(sample.getDeviceType()), _ -> new TreeMap<>())
-                            .put(
-                                    sample.getPeriodIndex(),
-                                    Math.max(0, sample.getShedWatts() / sample.getControllableWatts()));
+                double controllableWatts = sample.getControllableWatts();
+                if (sample.getStandardErrorWatts() < MAXIMUM_STANDARD_ERROR * controllableWatts) {
+                    double standardError = sample.getStandardErrorWatts() / controllableWatts;
+                    var measurement = new Measurement(
+                            sample.getShedWatts() / controllableWatts,
+                            standardError * standardError,
+                            sample.getRotatedWatts() / controllableWatts);
+                    getMeasurements(DeviceType.valueOf(sample.getDeviceType()))
+                            .merge(sample.getPeriodIndex(), measurement, Measurement::combineWith);
                 }
             }
         }
@@ -51,20 +92,48 @@ final class ResponseCurves {
 
     /** Returns the ratio just after a curtailment begins. Unmeasured, it is 1, so that a first round never overshoots. */
     double getInitialRatio(DeviceType type) {
-        TreeMap<Integer, Double> ratios = measuredRatios.get(type);
-        return ratios == null ? 1 : ratios.getOrDefault(0, 1.0);
+        Measurement first = getMeasurements(type).get(0);
+        return first == null || Math.sqrt(first.variance) > MAXIMUM_INITIAL_STANDARD_ERROR
+                ? 1
+                : Math.max(0, first.ratio);
     }
 
-    /** Returns the ratio in one period. After the last measured period it decays as the default does. */
-    double getRatio(DeviceType type, int periodIndex) {
-        TreeMap<Integer, Double> ratios = measuredRatios.get(type);
-        Map.Entry<Integer, Double> measured = ratios == null ? null : ratios.floorEntry(periodIndex);
-        double defaultRatio = getDefaultRatio(type, periodIndex);
-        if (measured == null) {
-            return defaultRatio;
+    /**
+     * Returns the response in one period. A period that no event measured under the same duration limits continues from
+     * the last one measured before any device left, with the default's decay and rebound.
+     *
+     * @param rotatedFractionByPeriod the share of the devices that are past their duration limit
+     */
+    Response predictResponse(DeviceType type, int periodIndex, IntToDoubleFunction rotatedFractionByPeriod) {
+        double rotatedFraction = rotatedFractionByPeriod.applyAsDouble(periodIndex);
+        Measurement measurement = getMeasurements(type).get(periodIndex);
+        if (measurement != null && measurement.matchesRotation(rotatedFraction)) {
+            return new Response(measurement.ratio, true);
         }
-        double measuredDefaultRatio = getDefaultRatio(type, measured.getKey());
-        return measured.getValue() * (measuredDefaultRatio > 0 ? defaultRatio / measuredDefaultRatio : 1);
+        double reboundingFraction =
+                rotatedFraction - rotatedFractionByPeriod.applyAsDouble(periodIndex - PERIODS_PER_HOUR);
+        return new Response(
+                (1 - rotatedFraction) * extrapolateRatio(type, periodIndex)
+                        - DEFAULT_REBOUND_RATIO * reboundingFraction,
+                false);
+    }
+
+    /** Returns the ratio of devices without a duration limit. */
+    private double extrapolateRatio(DeviceType type, int periodIndex) {
+        double defaultRatio = getDefaultRatio(type, periodIndex);
+        for (var entry :
+                getMeasurements(type).headMap(periodIndex, true).reversed().entrySet()) {
+            if (entry.getValue().matchesRotation(0)) {
+                double measuredDefaultRatio = getDefaultRatio(type, entry.getKey());
+                return Math.max(0, entry.getValue().ratio)
+                        * (measuredDefaultRatio > 0 ? defaultRatio / measuredDefaultRatio : 1);
+            }
+        }
+        return defaultRatio;
+    }
+
+    private NavigableMap<Integer, Measurement> getMeasurements(DeviceType type) {
+        return measurementsByType.computeIfAbsent(type, _ -> new TreeMap<>());
     }
 
     /**
@@ -78,23 +147,30 @@ final class ResponseCurves {
         for (ResponseSample total : event.controllerState().getResponseSamplesList()) {
             totals.put(getKey(total.getDeviceType(), total.getPeriodIndex()), total.toBuilder());
         }
+        var variancesByKey = new TreeMap<Integer, Double>();
         for (int i = 0; i < samples.size() && elapsedPeriods >= 0 && elapsedPeriods < Cohorts.PERIOD_COUNT; i++) {
             StratumDesign stratum = event.design().getStrata(i);
             Moments controls = samples.get(i).controlPower;
             Moments reports = samples.get(i).initialCohortPower;
-            if (controls.getCount() > 0 && reports.getCount() > 0) {
-                var total = totals.computeIfAbsent(
-                        getKey(stratum.getDeviceType(), (int) elapsedPeriods), _ -> ResponseSample.newBuilder());
+            double reportCount = (double) reports.getCount();
+            if (controls.getCount() >= MINIMUM_CONTROL_COUNT && reportCount > 0) {
+                int key = getKey(stratum.getDeviceType(), (int) elapsedPeriods);
+                var total = totals.computeIfAbsent(key, _ -> ResponseSample.newBuilder());
                 total.setDeviceType(stratum.getDeviceType())
                         .setPeriodIndex((int) elapsedPeriods)
-                        .setReportCount(
-                                Math.max(total.getReportCount(), Math.min(reports.getCount(), controls.getCount())))
                         .setControllableWatts(
-                                total.getControllableWatts() + reports.getCount() * stratum.getControllableWatts())
-                        .setShedWatts(
-                                total.getShedWatts() + reports.getCount() * (controls.getMean() - reports.getMean()));
+                                total.getControllableWatts() + reportCount * stratum.getControllableWatts())
+                        .setRotatedWatts(total.getRotatedWatts()
+                                + samples.get(i).rotatedInitialCount * stratum.getControllableWatts())
+                        .setShedWatts(total.getShedWatts() + reportCount * (controls.getMean() - reports.getMean()));
+                variancesByKey.merge(
+                        key,
+                        controls.getVariance() * reportCount * (1 + reportCount / (double) controls.getCount()),
+                        Double::sum);
             }
         }
+        variancesByKey.forEach((key, variance) -> totals.computeIfPresent(
+                key, (_, total) -> total.setStandardErrorWatts(total.getStandardErrorWatts() + Math.sqrt(variance))));
         return totals.values().stream().map(ResponseSample.Builder::build).toList();
     }
 

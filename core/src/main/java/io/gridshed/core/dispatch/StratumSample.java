@@ -30,6 +30,9 @@ final class StratumSample {
     final Moments initialCohortPower = new Moments();
 
     final Moments reportAgeMillis = new Moments();
+    /** The devices of {@link #initialCohortPower} that are past their program's duration limit. */
+    int rotatedInitialCount;
+
     int treatedCount;
     int reportingTreatedCount;
     int curtailedCount;
@@ -65,12 +68,13 @@ final class StratumSample {
     }
 
     /** Counts the device's report if it is recent and was taken after {@code beginMillis}. */
-    void addInitialCohortDevice(int deviceIndex, long beginMillis) {
+    void addInitialCohortDevice(int deviceIndex, long beginMillis, boolean isRotated) {
         long measurement = reports.observations().getMeasurement(deviceIndex);
         if (reports.isRecent(measurement)
                 && (PowerMeasurement.isCurtailed(measurement)
                         || PowerMeasurement.getTimeMillis(measurement) > beginMillis + START_TOLERANCE_MILLIS)) {
             initialCohortPower.addValue(PowerMeasurement.getPowerWatts(measurement));
+            rotatedInitialCount += isRotated ? 1 : 0;
         }
     }
 

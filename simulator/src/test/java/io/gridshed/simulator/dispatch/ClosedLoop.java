@@ -8,6 +8,8 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +72,14 @@ final class ClosedLoop {
     Map<String, CapacityQuote> quoteCapacity(EventSpec spec) {
         return new TreeMap<>(
                 Maps.transformValues(regions, region -> region.planner.quoteCapacity(spec, getNowMillis())));
+    }
+
+    /** Sets the limits of the program that every device is enrolled in. */
+    void putProgram(Program.Builder limits) {
+        limits.setName(LoopRegion.PROGRAM);
+        regions.values()
+                .forEach(
+                        region -> region.applyChange(RegistryChange.newBuilder().setPutProgram(limits)));
     }
 
     void submitEvent(EventSpec.Builder spec) {

@@ -257,6 +257,32 @@ class ClosedLoopTest {
     }
 
     @Test
+    void previewsTheTargetThatRotationCanHoldUnderADurationLimit() {
+        loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(600_000));
+        loop.runUntil(30);
+        EventSpec.Builder first = loop.createSpec("E1", TARGET_WATTS, 30, 1230);
+        CapacityQuote unmeasured =
+                Iterables.getOnlyElement(loop.quoteCapacity(first.build()).values());
+        loop.submitEvent(first);
+        loop.runUntil(1360);
+        loop.startNextDay(2);
+        loop.runUntil(30);
+        EventSpec.Builder second = loop.createSpec("E2", 1, 30, 1230);
+        CapacityQuote quote =
+                Iterables.getOnlyElement(loop.quoteCapacity(second.build()).values());
+        double targetWatts = 0.95 * quote.getSustainedCapacityWatts();
+        loop.submitEvent(second.setTargetWatts(Math.round(targetWatts)));
+        loop.runUntil(1231);
+
+        assertThat(unmeasured.getUnmeasuredFraction()).isEqualTo(1);
+        assertThat(unmeasured.getHourlyCapacityWatts(1)).isZero();
+        assertThat(quote.getUnmeasuredFraction()).isLessThan(0.1);
+        assertThat(loop.getTrueShedWatts(1130, 1230)).isCloseTo(targetWatts, withinPercentage(3));
+        RoundMeasurement last = ClosedLoop.getMeasurement(region.getEvent("E2"));
+        assertThat(last.getCapacityWatts()).isLessThan(1.3 * targetWatts);
+    }
+
+    @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
         var regions = new ClosedLoop(LoopFleet.STEADY, Map.of("south", 0.5, "east", 0.5), DEVICE_COUNT, 1);
         regions.runUntil(30);

@@ -5,7 +5,6 @@ import com.google.common.math.Stats;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -94,15 +93,10 @@ final class DispatchStudy {
     /** Runs 15 daily events of 3 appliance hours under a program of at most 6 events of 2 hours. */
     private static void studySeason(LoopFleet fleet, int deviceCount) {
         var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
-        var program = Program.newBuilder()
-                .setName(LoopRegion.PROGRAM)
+        loop.putProgram(Program.newBuilder()
                 .setMaxEventsPerSeason(6)
                 .setMaxEventDurationMillis(1_200_000)
-                .setMinRestMillis(7_200_000);
-        loop.regions
-                .values()
-                .forEach(
-                        region -> region.applyChange(RegistryChange.newBuilder().setPutProgram(program)));
+                .setMinRestMillis(7_200_000));
         List<LoopDevice> devices = loop.streamDevices().toList();
         var eventCounts = new int[devices.size()];
         var minuteErrors = new ArrayList<Double>();
@@ -138,31 +132,45 @@ final class DispatchStudy {
         }
     }
 
-    /** Previews and then requests everything on days 1, 2 and 4. Day 3 has an ordinary event, to learn from. */
+    /**
+     * Previews and then requests everything on days 1, 2 and 4. Day 3 has an ordinary event, to learn from. Days 5 and 6
+     * request 95% and 105% of the sustained capacity. Days 7 to 12 repeat this under a duration limit of 2 hours.
+     */
     private static void studyPreview(LoopFleet fleet, int deviceCount) {
         var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
-        for (int day = 1; day <= 4; day++) {
+        for (int day = 1; day <= 12; day++) {
+            if (day == 7) {
+                loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(1_200_000));
+            }
             // No day reuses the seed of the enrollment, so rated power is equally inexact on all of them.
             loop.startNextDay(day + 1);
             loop.runUntil(30);
-            EventSpec.Builder spec = loop.createSpec("E" + day, (day == 3 ? 80.0 : 1e5) * deviceCount, 30, 1830);
+            EventSpec.Builder spec = loop.createSpec("E" + day, 1, 30, 1830);
             Collection<CapacityQuote> quotes = loop.quoteCapacity(spec.build()).values();
-            loop.submitEvent(spec);
+            double sustainedWatts = quotes.stream()
+                    .mapToDouble(CapacityQuote::getSustainedCapacityWatts)
+                    .sum();
+            double targetWatts = switch (day % 6) {
+                case 3 -> 80.0 * deviceCount;
+                case 5 -> 0.95 * sustainedWatts;
+                case 0 -> 1.05 * sustainedWatts;
+                default -> 1e5 * deviceCount;
+            };
+            loop.submitEvent(spec.setTargetWatts(Math.round(targetWatts)));
             loop.runUntil(2040);
-            for (int hour = 0; hour < 3 && day != 3; hour++) {
+            System.out.printf(
+                    "day %d: target %.1f MW, last 10 minutes %.1f MW",
+                    day, targetWatts / 1e6, loop.getTrueShedWatts(1730, 1830) / 1e6);
+            for (int hour = 0; hour < 3; hour++) {
                 int hourIndex = hour;
                 double previewWatts = quotes.stream()
                         .mapToDouble(quote -> quote.getHourlyCapacityWatts(hourIndex))
                         .sum();
                 double deliveredWatts = loop.getTrueShedWatts(30 + 600 * hour, 630 + 600 * hour);
                 System.out.printf(
-                        "day %d hour %d: preview %.1f MW, delivered %.1f MW, error %.1f%%%n",
-                        day,
-                        hour + 1,
-                        previewWatts / 1e6,
-                        deliveredWatts / 1e6,
-                        100 * (previewWatts / deliveredWatts - 1));
+                        "; hour %d preview %.1f, delivered %.1f", hour + 1, previewWatts / 1e6, deliveredWatts / 1e6);
             }
+            System.out.println();
         }
     }
 
