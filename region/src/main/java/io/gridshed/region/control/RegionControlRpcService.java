@@ -1,5 +1,8 @@
 package io.gridshed.region.control;
 
+import static io.gridshed.api.rpc.RpcResponses.completeCall;
+import static io.gridshed.api.rpc.RpcResponses.sendResponse;
+
 import com.google.common.collect.Iterables;
 import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.api.region.proto.GetDeviceStatusRequest;
@@ -20,15 +23,11 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.replication.LogUnavailableException;
-import io.gridshed.replication.OutcomeUnknownException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The RPC service that the center calls. Each call blocks its own virtual thread. */
@@ -157,25 +156,6 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private Iterable<List<String>> partitionDeviceIds(RoaringBitmap devices) {
         return Iterables.partition(
                 Iterables.transform(devices, state.getRegistry()::getDeviceId), DEVICE_IDS_PER_MESSAGE);
-    }
-
-    private static <T> void sendResponse(StreamObserver<T> observer, Supplier<T> handler) {
-        completeCall(observer, () -> observer.onNext(handler.get()));
-    }
-
-    private static void completeCall(StreamObserver<?> observer, Runnable handler) {
-        try {
-            handler.run();
-            observer.onCompleted();
-        } catch (StatusRuntimeException exception) {
-            observer.onError(exception);
-        } catch (CompletionException exception) {
-            Throwable cause = exception.getCause();
-            if (!(cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException)) {
-                throw exception;
-            }
-            observer.onError(createError(Status.UNAVAILABLE, String.valueOf(cause.getMessage())));
-        }
     }
 
     private static StatusRuntimeException createError(Status status, String description) {

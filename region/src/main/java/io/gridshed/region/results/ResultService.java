@@ -10,15 +10,13 @@ import io.gridshed.api.results.proto.ProofRequest;
 import io.gridshed.api.results.proto.ReadPageRequest;
 import io.gridshed.api.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.api.results.proto.VersionRequest;
+import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.results.proto.SignedDocument;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.region.control.ControlPlane;
-import io.gridshed.replication.LogUnavailableException;
-import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.function.Supplier;
@@ -104,26 +102,20 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     }
 
     private static <R> void answerCall(StreamObserver<R> response, Supplier<R> handler) {
-        R value;
-        try {
-            value = handler.get();
-        } catch (RuntimeException e) {
-            response.onError(convertFailure(e).asRuntimeException());
-            return;
-        }
-        response.onNext(value);
-        response.onCompleted();
+        RpcResponses.sendResponse(response, () -> {
+            try {
+                return handler.get();
+            } catch (RuntimeException e) {
+                throw RpcResponses.findStatus(e)
+                        .orElseGet(() -> convertStoreFailure(e))
+                        .asRuntimeException();
+            }
+        });
     }
 
-    private static Status convertFailure(RuntimeException failure) {
-        for (Throwable cause : Throwables.getCausalChain(failure)) {
-            if (cause instanceof StatusRuntimeException rejection) {
-                return rejection.getStatus();
-            } else if (cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException) {
-                return Status.UNAVAILABLE.withDescription(cause.getMessage());
-            } else if (cause instanceof ReadingsExpiredException) {
-                return Status.FAILED_PRECONDITION.withDescription(cause.getMessage());
-            }
+    private static Status convertStoreFailure(RuntimeException failure) {
+        if (Throwables.getRootCause(failure) instanceof ReadingsExpiredException expired) {
+            return Status.FAILED_PRECONDITION.withDescription(expired.getMessage());
         }
         // Another replica may be intact, so the caller should try it.
         LOG.error("A result request failed", failure);
