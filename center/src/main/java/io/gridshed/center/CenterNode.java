@@ -78,7 +78,8 @@ public final class CenterNode implements AutoCloseable {
         Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.rehearseEvent(context, links));
         closer.register(warmUp::interrupt);
         registerMetrics(context, services.regions());
-        CenterResults results = CenterResults.start(context, new ReplicaVersionLog(replica), resultChains);
+        CenterResults results = CenterResults.start(
+                context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordAction);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));

@@ -11,9 +11,11 @@ import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.ReadingsClient;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.center.service.AuditRecorder;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.readings.ReadingGrid;
@@ -44,12 +46,6 @@ public final class CenterReadings {
     private final Supplier<DeviceDirectory> currentDirectory;
     private final AuditRecorder audit;
     private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILE_COUNT);
-
-    /** Commits an entry to the audit log, or throws. */
-    @FunctionalInterface
-    public interface AuditRecorder {
-        void recordAction(String principal, String action, Object arguments);
-    }
 
     /** @param currentDirectory returns the directory after a read barrier */
     public CenterReadings(NodeContext context, Supplier<DeviceDirectory> currentDirectory, AuditRecorder audit) {
@@ -90,7 +86,7 @@ public final class CenterReadings {
             String principal = request.getPrincipal().name();
             ReadingFileParser.Options options = createOptions(request, reason != null);
             Map<String, Long> readingCounts;
-            try (CsvReader reader = CsvReader.open(request.openBody(), fileName, ReadingFileParser.COLUMNS)) {
+            try (CsvReader reader = CsvReader.open(request.openBody(), fileName, ReadingColumns.NAMES)) {
                 readingCounts = new ReadingFileParser(reader, options, Channels.newOutputStream(batches)).parseRows();
             }
             var delivery = new ReadingFileDelivery(

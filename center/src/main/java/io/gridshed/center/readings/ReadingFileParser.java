@@ -2,18 +2,15 @@ package io.gridshed.center.readings;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.ReadingChunk;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Instant;
 import java.time.ZoneId;
-import java.time.temporal.ChronoField;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,18 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one readings file into batches by region. A row with an empty {@code energy_wh} is skipped. */
 final class ReadingFileParser {
-    static final List<String> COLUMNS = List.of("device_id", "interval_start", "interval_seconds", "energy_wh");
-
     /** Few enough that each region's corrections fit into one batch, and so apply atomically. */
     static final int MAX_CORRECTION_COUNT = 40_000;
 
     private final CsvReader reader;
     private final Options options;
     private final OutputStream output;
-    private final CsvReader.Column deviceIdColumn;
-    private final CsvReader.Column startColumn;
-    private final CsvReader.Column secondsColumn;
-    private final CsvReader.Column energyColumn;
+    private final ReadingColumns columns;
     private final ReadingChunk.Builder chunk;
     private final ReadingFileBatch.Run.Builder run = ReadingFileBatch.Run.newBuilder();
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
@@ -60,20 +52,17 @@ final class ReadingFileParser {
         this.reader = reader;
         this.options = options;
         this.output = output;
-        deviceIdColumn = reader.getColumn("device_id");
-        startColumn = reader.getColumn("interval_start");
-        secondsColumn = reader.getColumn("interval_seconds");
-        energyColumn = reader.getColumn("energy_wh");
+        columns = new ReadingColumns(reader, options.timeZone());
         chunk = new ReadingChunk.Builder(options.grid().getIntervalSeconds());
     }
 
     /** Reads all rows and returns the number of readings by region. Throws at the first defect. */
     Map<String, Long> parseRows() throws IOException {
         while (reader.nextRow()) {
-            if (!energyColumn.isEmpty()) {
+            if (!columns.isMissing()) {
                 parseRow();
             } else if (options.isCorrection()) {
-                throw energyColumn.createError("is empty; a correction needs a value");
+                throw columns.energy().createError("is empty; a correction needs a value");
             }
         }
         finishRun();
@@ -87,40 +76,33 @@ final class ReadingFileParser {
     }
 
     private void parseRow() throws IOException {
-        String deviceId = deviceIdColumn.getText();
+        String deviceId = columns.getDeviceId();
         long startMillis = parseStartMillis();
-        long wattHours = energyColumn.getLong();
-        if (wattHours != (int) wattHours) {
-            throw energyColumn.createError("is out of range");
-        }
+        int wattHours = columns.getWattHours();
         if (options.isCorrection()) {
             checkCorrection(new ReadingKey(deviceId, startMillis));
         }
-        if (!deviceId.equals(run.getDeviceId()) || !chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0)) {
+        if (!deviceId.equals(run.getDeviceId()) || !chunk.tryAdd(startMillis, wattHours, 0, 0, 0)) {
             finishRun();
             runRegion = options.regionFinder()
                     .apply(deviceId)
-                    .orElseThrow(() -> deviceIdColumn.createError("is not enrolled"));
+                    .orElseThrow(() -> columns.deviceId().createError("is not enrolled"));
             run.setDeviceId(deviceId).setFirstLine(reader.getLineNumber());
-            chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0);
+            chunk.tryAdd(startMillis, wattHours, 0, 0, 0);
         }
         run.setLastLine(reader.getLineNumber());
     }
 
     private long parseStartMillis() {
         int intervalSeconds = options.grid().getIntervalSeconds();
-        if (secondsColumn.getLong() != intervalSeconds) {
-            throw secondsColumn.createError("differs from the cluster's reading_interval_s=" + intervalSeconds);
+        if (columns.getIntervalSeconds() != intervalSeconds) {
+            throw columns.length().createError("differs from the cluster's reading_interval_s=" + intervalSeconds);
         }
-        Instant start = startColumn.getInstant(options.timeZone());
-        if (start.isBefore(Instant.EPOCH) || start.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
-            throw startColumn.createError("is out of range");
+        long startMillis = columns.getStartMillis();
+        if (!options.grid().isAligned(startMillis, intervalSeconds)) {
+            throw columns.start().createError("is not a multiple of reading_interval_s=" + intervalSeconds);
         }
-        if (start.get(ChronoField.NANO_OF_SECOND) != 0
-                || !options.grid().isAligned(start.toEpochMilli(), intervalSeconds)) {
-            throw startColumn.createError("is not a multiple of reading_interval_s=" + intervalSeconds);
-        }
-        return start.toEpochMilli();
+        return startMillis;
     }
 
     private void checkCorrection(ReadingKey key) {

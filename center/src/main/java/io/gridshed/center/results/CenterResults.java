@@ -13,6 +13,7 @@ import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
+import io.gridshed.center.service.AuditRecorder;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
@@ -37,18 +38,21 @@ public final class CenterResults implements AutoCloseable {
     private final EventVersions versions;
     private final Function<String, RegionResultsClient> regionClients;
     private final VersionCollector collector;
+    private final AuditRecorder audit;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("result-collector").daemon().factory());
 
-    private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains) {
+    private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
         versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
+        this.audit = audit;
         regionClients = region -> RegionResultsClient.connect(context, region);
         collector = new VersionCollector(versions, context.config().getRegionNames(), regionClients);
     }
 
     /** @param chains the state that applies the entries of {@code log} */
-    public static CenterResults start(NodeContext context, VersionLog log, ResultVersionChains chains) {
-        CenterResults results = new CenterResults(context, log, chains);
+    public static CenterResults start(
+            NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
+        CenterResults results = new CenterResults(context, log, chains, audit);
         var _ = results.timer.scheduleWithFixedDelay(
                 results::collectVersions, COLLECTION_PERIOD_MILLIS, COLLECTION_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         return results;
@@ -106,8 +110,10 @@ public final class CenterResults implements AutoCloseable {
     }
 
     private ResultVersion requestVersion(Request request) throws IOException {
-        return collector.requestVersion(request.readJson(ResultRequest.class)
-                .toProto(request.getPathParameter("event_id"), request.getPrincipal()));
+        String eventId = request.getPathParameter("event_id");
+        ResultRequest body = request.readJson(ResultRequest.class);
+        audit.recordAction(request.getPrincipal().name(), "request_results", List.of(eventId, body));
+        return collector.requestVersion(body.toProto(eventId, request.getPrincipal()));
     }
 
     private void collectVersions() {

@@ -2,6 +2,7 @@ package io.gridshed.simulator.appliance;
 
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.readings.ReadingColumns;
 import it.unimi.dsi.fastutil.longs.Long2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleSortedMap;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** The load series of a readings file, for {@link LoadModel#TRACE}. Immutable. */
 public final class LoadTrace {
     private static final Duration DEFAULT_REPLAY_LENGTH = Duration.ofDays(1);
-    private static final long MAXIMUM_INTERVAL_SECONDS = 86_400;
 
     /** A reading's power holds until the series' next reading, which also bridges gaps. */
     private record Series(long[] startSeconds, double[] powerWatts) {}
@@ -42,21 +42,17 @@ public final class LoadTrace {
         var readingsByDevice = new TreeMap<String, Long2DoubleSortedMap>();
         long firstSecond = Long.MAX_VALUE;
         long endSecond = Long.MIN_VALUE;
-        try (var reader =
-                CsvReader.open(file, List.of("device_id", "interval_start", "interval_seconds", "energy_wh"))) {
-            CsvReader.Column deviceId = reader.getColumn("device_id");
-            CsvReader.Column intervalStart = reader.getColumn("interval_start");
-            CsvReader.Column intervalLength = reader.getColumn("interval_seconds");
-            CsvReader.Column energy = reader.getColumn("energy_wh");
+        try (var reader = CsvReader.open(file, ReadingColumns.NAMES)) {
+            var columns = new ReadingColumns(reader, null);
             while (reader.nextRow()) {
-                long startSecond = intervalStart.getInstant(null).getEpochSecond();
-                long intervalSeconds = intervalLength.getLong();
-                if (intervalSeconds < 1 || intervalSeconds > MAXIMUM_INTERVAL_SECONDS) {
-                    throw intervalLength.createError("is outside [1, " + MAXIMUM_INTERVAL_SECONDS + "]");
+                if (columns.isMissing()) {
+                    continue;
                 }
+                long startSecond = columns.getStartMillis() / 1000;
+                int intervalSeconds = columns.getIntervalSeconds();
                 readingsByDevice
-                        .computeIfAbsent(deviceId.getText(), _ -> new Long2DoubleRBTreeMap())
-                        .putIfAbsent(startSecond, energy.getLong() * 3600.0 / intervalSeconds);
+                        .computeIfAbsent(columns.getDeviceId(), _ -> new Long2DoubleRBTreeMap())
+                        .putIfAbsent(startSecond, columns.getWattHours() * 3600.0 / intervalSeconds);
                 firstSecond = Math.min(firstSecond, startSecond);
                 endSecond = Math.max(endSecond, startSecond + intervalSeconds);
             }
