@@ -32,17 +32,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The result subsystems of a center and its regions, in one process, connected by real RPC and HTTP. */
 final class ResultCluster implements AutoCloseable {
     /** Keeps the automatic versions out of a test that advances time by less than this. */
     static final Duration PROVISIONAL_DELAY = Duration.ofHours(24);
 
+    static final Duration EVIDENCE_RETENTION = Duration.ofDays(400);
     static final Duration RESTATEMENT_INTERVAL = Duration.ofHours(12);
 
     final ClusterDirectory directory;
     final List<SimulatedRegion> regions = new ArrayList<>();
     final ResultsClient client;
+    final List<String> auditEntries = new CopyOnWriteArrayList<>();
     private final Path dataDirectory;
     private final Closer closer = Closer.create();
     private final Map<String, Closer> closersByRegion = new HashMap<>();
@@ -55,9 +58,14 @@ final class ResultCluster implements AutoCloseable {
                 .withSettings(
                         "results",
                         Map.of(
-                                "minimum_control_count", 5,
-                                "provisional_delay_s", PROVISIONAL_DELAY.toSeconds(),
-                                "restatement_interval_s", RESTATEMENT_INTERVAL.toSeconds()));
+                                "minimum_control_count",
+                                5,
+                                "evidence_retention_days",
+                                EVIDENCE_RETENTION.toDays(),
+                                "provisional_delay_s",
+                                PROVISIONAL_DELAY.toSeconds(),
+                                "restatement_interval_s",
+                                RESTATEMENT_INTERVAL.toSeconds()));
         SecretGenerator.generateSecrets(directory.getSecrets(), config, Instant.now());
         SecretGenerator.writeSecret(
                 directory.getSecrets().getAdministratorTokenFile(),
@@ -139,7 +147,11 @@ final class ResultCluster implements AutoCloseable {
     private void startCenter(List<String> regionNames) {
         NodeContext context = openContext(ClusterConfig.CENTER);
         ResultVersionChains chains = new ResultVersionChains();
-        CenterResults results = CenterResults.start(context, new MemoryVersionLog(chains, regionNames), chains);
+        CenterResults results = CenterResults.start(
+                context,
+                new MemoryVersionLog(chains, regionNames),
+                chains,
+                (_, action, arguments) -> auditEntries.add(action + " " + arguments));
         closer.register(results::close);
         closer.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
     }

@@ -257,6 +257,36 @@ class ResultVersionsTest {
                 .containsExactly(1, 2, 3, 4, 7, 8, 9, 10);
     }
 
+    @Test
+    void releasesTheEvidenceOfAnEventAfterItsRetentionAndKeepsItsRows() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        north.advanceTime(ResultCluster.EVIDENCE_RETENTION.minusDays(1));
+        ResultVersion version = cluster.client.requestVersion("E1");
+        RegionalManifest manifest = version.regions().getFirst().manifest();
+        north.expireReadings(24);
+        assertThat(cluster.client.readProof(manifest, "north" + DEVICE).findDefect(manifest))
+                .isEmpty();
+
+        north.advanceTime(Duration.ofDays(50));
+        await().atMost(Duration.ofMinutes(2)).until(() -> !north.store.isPinned(0, Long.MAX_VALUE));
+        north.expireReadings(24);
+
+        assertThat(readRows(version)).hasSize(TREATED.size());
+        assertThat(cluster.runResultsCommand("request", "E1").err()).contains("evidence_retention_days");
+        assertThat(cluster.client.listVersions("E1")).hasSize(1);
+    }
+
+    @Test
+    void recordsEachRequestInTheAuditLog() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+
+        cluster.client.requestVersion("E1", new ResultRequest(null, "Dispute 17"));
+
+        assertThat(cluster.auditEntries).singleElement().asString().contains("request_results", "E1", "Dispute 17");
+    }
+
     /** Under a day-matching method every credited interval earns exactly 1000 Wh, so the sums count intervals. */
     @Test
     void creditsEachIntervalToOneOfSeveralOverlappingEvents() throws IOException {

@@ -13,15 +13,25 @@ import io.gridshed.core.verification.VerificationParameters;
  * @param provisionalDelayS the time from the end of the event window to the automatic first version
  * @param restatementIntervalS the minimum time between a version and an automatic successor for late data
  * @param finalDelayS the time from the end of the event window to the final version
+ * @param evidenceRetentionDays for how long after its start an event's readings are kept and it can be restated; 0 is unlimited
  */
 public record ResultSettings(
         BaselineMethod method,
         int minimumControlCount,
         int provisionalDelayS,
         int restatementIntervalS,
-        int finalDelayS) {
+        int finalDelayS,
+        int evidenceRetentionDays) {
+    /** Exceeds the longest event window plus the devices' buffers. */
+    private static final int MIN_EVIDENCE_RETENTION_DAYS = 60;
+
     public static final ResultSettings DEFAULT = new ResultSettings(
-            BaselineMethod.CONTROL_GROUP, VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT, 600, 3600, 48 * 3600);
+            BaselineMethod.CONTROL_GROUP,
+            VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT,
+            600,
+            3600,
+            48 * 3600,
+            0);
 
     public ResultSettings {
         checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);
@@ -32,5 +42,10 @@ public record ResultSettings(
                 "final_delay_s=%s must be at least provisional_delay_s=%s",
                 finalDelayS,
                 provisionalDelayS);
+        checkArgument(
+                evidenceRetentionDays == 0 || evidenceRetentionDays >= MIN_EVIDENCE_RETENTION_DAYS,
+                "evidence_retention_days=%s must be 0 or at least %s",
+                evidenceRetentionDays,
+                MIN_EVIDENCE_RETENTION_DAYS);
     }
 }

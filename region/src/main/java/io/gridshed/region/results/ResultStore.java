@@ -4,9 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.api.node.NodeContext;
@@ -18,6 +17,7 @@ import io.gridshed.core.results.proto.RegionResultSnapshot;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.results.proto.StoredVersion;
 import io.gridshed.core.results.proto.TimeRange;
+import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.replication.StateMachine;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -27,6 +27,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * thread may read.
  */
 public final class ResultStore implements StateMachine, RetentionPins {
+    /** No input of a result is earlier than this before its window: the look-back, and a margin for whole days. */
+    static final long MAX_INPUT_AGE_MILLIS =
+            Duration.ofDays(VerificationParameters.MAX_LOOK_BACK_DAYS + 2).toMillis();
+
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
     private static final String STATE_FILE = "state";
     private static final String OPEN_PARTS_FILE = "open-parts";
@@ -49,6 +54,7 @@ public final class ResultStore implements StateMachine, RetentionPins {
     private final Path directory;
     private final Map<String, ImmutableList<PublishedVersion>> versionsByEventId = new ConcurrentHashMap<>();
     private volatile ImmutableRangeSet<Long> retainedMillis = ImmutableRangeSet.of();
+    private volatile long releasedBeforeMillis;
     private final List<PublishedVersion> versionsInLogOrder = new ArrayList<>();
     private final NavigableMap<Integer, AddPart> openParts = new TreeMap<>();
     private long openAttemptId;
@@ -69,6 +75,18 @@ public final class ResultStore implements StateMachine, RetentionPins {
         return retainedMillis.intersects(Range.closedOpen(startMillis, endMillis));
     }
 
+    long getReleasedBeforeMillis() {
+        return releasedBeforeMillis;
+    }
+
+    /** Returns whether the event has a version whose inputs are no longer kept, so that a restatement could be wrong. */
+    boolean isClosed(String eventId) {
+        return getVersions(eventId).stream()
+                .anyMatch(version ->
+                        version.getManifest().parameters().windowStart().toEpochMilli() - MAX_INPUT_AGE_MILLIS
+                                < releasedBeforeMillis);
+    }
+
     /** Returns the versions of an event, oldest first. */
     List<PublishedVersion> getVersions(String eventId) {
         return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
@@ -85,11 +103,16 @@ public final class ResultStore implements StateMachine, RetentionPins {
             String rejection = switch (entry.getKindCase()) {
                 case BEGIN_ATTEMPT -> {
                     replaceAttempt(index);
-                    retainRanges(entry.getBeginAttempt().getInputRangesList());
+                    retainedMillis = retainedMillis.union(
+                            convertRanges(entry.getBeginAttempt().getInputRangesList()));
                     yield "";
                 }
                 case ADD_PART -> addPart(entry.getAddPart());
                 case PUBLISH_VERSION -> publishVersion(entry.getPublishVersion());
+                case RELEASE_EVIDENCE_BEFORE_MILLIS -> {
+                    releaseEvidence(entry.getReleaseEvidenceBeforeMillis());
+                    yield "";
+                }
                 case KIND_NOT_SET -> throw new InvalidProtocolBufferException("Unknown kind of entry");
             };
             return ResultEntryOutcome.newBuilder()
@@ -107,7 +130,8 @@ public final class ResultStore implements StateMachine, RetentionPins {
         List<AddPart> parts = List.copyOf(openParts.values());
         RegionResultSnapshot.Builder state = RegionResultSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
-                .setAttemptId(openAttemptId);
+                .setAttemptId(openAttemptId)
+                .setReleasedBeforeMillis(releasedBeforeMillis);
         for (Range<Long> range : retainedMillis.asRanges()) {
             state.addRetainedRangesBuilder()
                     .setStartMillis(range.lowerEndpoint())
@@ -143,7 +167,8 @@ public final class ResultStore implements StateMachine, RetentionPins {
                     version.file(), snapshotDirectory.resolve(version.file().getFileName()));
             addVersion(version);
         }
-        retainRanges(state.getRetainedRangesList());
+        releasedBeforeMillis = state.getReleasedBeforeMillis();
+        retainedMillis = convertRanges(state.getRetainedRangesList());
         replaceAttempt(state.getAttemptId());
         try (InputStream input =
                 new BufferedInputStream(Files.newInputStream(snapshotDirectory.resolve(OPEN_PARTS_FILE)))) {
@@ -158,10 +183,15 @@ public final class ResultStore implements StateMachine, RetentionPins {
         openParts.clear();
     }
 
-    private void retainRanges(List<TimeRange> ranges) {
-        RangeSet<Long> union = TreeRangeSet.create(retainedMillis);
-        ranges.forEach(range -> union.add(Range.closedOpen(range.getStartMillis(), range.getEndMillis())));
-        retainedMillis = ImmutableRangeSet.copyOf(union);
+    private static ImmutableRangeSet<Long> convertRanges(List<TimeRange> ranges) {
+        return ImmutableRangeSet.unionOf(
+                Lists.transform(ranges, range -> Range.closedOpen(range.getStartMillis(), range.getEndMillis())));
+    }
+
+    private void releaseEvidence(long beforeMillis) {
+        releasedBeforeMillis = Math.max(releasedBeforeMillis, beforeMillis);
+        retainedMillis = ImmutableRangeSet.copyOf(
+                retainedMillis.subRangeSet(Range.atLeast(releasedBeforeMillis)).asRanges());
     }
 
     private String addPart(AddPart part) {

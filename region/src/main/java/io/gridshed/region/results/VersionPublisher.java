@@ -26,8 +26,10 @@ import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.Status;
 import java.security.PrivateKey;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -115,9 +117,36 @@ final class VersionPublisher implements AutoCloseable {
                                                 eventId))
                         .asRuntimeException();
             }
+            if (store.isClosed(eventId)) {
+                throw Status.FAILED_PRECONDITION
+                        .withDescription(
+                                "event_id=%s is past evidence_retention_days in region=%s, so its newest version is the last"
+                                        .formatted(eventId, region.name()))
+                        .asRuntimeException();
+            }
             return runAttempt(eventId, method, reason);
         } finally {
             attemptLock.unlock();
+        }
+    }
+
+    /** Lets retention delete the readings that only events past {@code evidence_retention_days} depend on. */
+    void releaseExpiredEvidence() {
+        if (settings.evidenceRetentionDays() == 0 || !canPublish()) {
+            return;
+        }
+        long beforeMillis = Instant.ofEpochMilli(control.getRegionTimeMillis() - ResultStore.MAX_INPUT_AGE_MILLIS)
+                .minus(Duration.ofDays(settings.evidenceRetentionDays()))
+                .truncatedTo(ChronoUnit.DAYS)
+                .toEpochMilli();
+        // The lock keeps the inputs of a running attempt pinned.
+        if (beforeMillis > store.getReleasedBeforeMillis() && attemptLock.tryLock()) {
+            try {
+                appendEntry(RegionResultEntry.newBuilder().setReleaseEvidenceBeforeMillis(beforeMillis))
+                        .join();
+            } finally {
+                attemptLock.unlock();
+            }
         }
     }
 

@@ -46,8 +46,16 @@ final class VersionScheduler {
     }
 
     void publishDueVersions() {
+        try {
+            publisher.releaseExpiredEvidence();
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot release expired evidence; will retry", e);
+        }
         for (RegionEvent event : control.getState().getEvents()) {
-            if (event.isRunning() || !publisher.canPublish() || publisher.hasLostVersions(event.getEventId())) {
+            if (event.isRunning()
+                    || store.isClosed(event.getEventId())
+                    || !publisher.canPublish()
+                    || publisher.hasLostVersions(event.getEventId())) {
                 continue;
             }
             long nowMillis = control.getRegionTimeMillis();
