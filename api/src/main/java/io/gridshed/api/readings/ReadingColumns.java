@@ -4,6 +4,7 @@ import io.gridshed.api.csv.CsvReader;
 import io.gridshed.protocol.message.Limits;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public record ReadingColumns(
         if (instant.isBefore(Instant.EPOCH) || instant.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
             throw start.createError("is out of range");
         }
-        if (instant.getNano() != 0) {
+        if (instant.get(ChronoField.NANO_OF_SECOND) != 0) {
             throw start.createError("is not a whole second");
         }
         return instant.toEpochMilli();

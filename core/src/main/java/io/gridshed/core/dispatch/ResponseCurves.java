@@ -140,24 +140,29 @@ final class ResponseCurves {
      * Returns the event's response samples with the reports of one more round.
      *
      * @param samples parallel to the strata of the event's design
-     * @param elapsedPeriods whole periods since the event's first devices began
+     * @param elapsedMillis the time since the event's first devices began
      */
-    static List<ResponseSample> addReports(RegionEvent event, List<StratumSample> samples, long elapsedPeriods) {
+    static List<ResponseSample> addReports(
+            RegionEvent event, List<StratumSample> samples, long elapsedMillis, DispatchSettings settings) {
         var totals = new TreeMap<Integer, ResponseSample.Builder>();
         for (ResponseSample total : event.controllerState().getResponseSamplesList()) {
             totals.put(getKey(total.getDeviceType(), total.getPeriodIndex()), total.toBuilder());
         }
         var variancesByKey = new TreeMap<Integer, Double>();
-        for (int i = 0; i < samples.size() && elapsedPeriods >= 0 && elapsedPeriods < Cohorts.PERIOD_COUNT; i++) {
+        for (int i = 0; i < samples.size() && elapsedMillis >= 0; i++) {
+            // Dating the reports at the round would delay the whole curve by their age.
+            double reportMillis =
+                    Math.max(0, elapsedMillis - samples.get(i).reportAgeMillis.getMean());
+            int periodIndex = (int) (reportMillis / getPeriodMillis(settings));
             StratumDesign stratum = event.design().getStrata(i);
             Moments controls = samples.get(i).controlPower;
             Moments reports = samples.get(i).initialCohortPower;
             double reportCount = (double) reports.getCount();
-            if (controls.getCount() >= MINIMUM_CONTROL_COUNT && reportCount > 0) {
-                int key = getKey(stratum.getDeviceType(), (int) elapsedPeriods);
+            if (controls.getCount() >= MINIMUM_CONTROL_COUNT && reportCount > 0 && periodIndex < Cohorts.PERIOD_COUNT) {
+                int key = getKey(stratum.getDeviceType(), periodIndex);
                 var total = totals.computeIfAbsent(key, _ -> ResponseSample.newBuilder());
                 total.setDeviceType(stratum.getDeviceType())
-                        .setPeriodIndex((int) elapsedPeriods)
+                        .setPeriodIndex(periodIndex)
                         .setControllableWatts(
                                 total.getControllableWatts() + reportCount * stratum.getControllableWatts())
                         .setRotatedWatts(total.getRotatedWatts()

@@ -229,8 +229,7 @@ public final class RoundPlanner {
                 samples,
                 responses,
                 ShedEstimate.combineStrata(samples, responses, departedWatts),
-                ResponseCurves.addReports(
-                        event, samples, Math.floorDiv(elapsedMillis, ResponseCurves.getPeriodMillis(settings))));
+                ResponseCurves.addReports(event, samples, elapsedMillis, settings));
     }
 
     private EventIndex getIndex(RegionEvent event) {
