@@ -58,6 +58,22 @@ for (const [state, isComplete] of /** @type {const} */ ([
   });
 }
 
+test("drops the measurement of a cut-off region after one round interval", () => {
+  const liveEvent = createLiveEvent();
+  liveEvent.status.regions = [createRegion("north", { rounds: createRounds(13, 14) })];
+  liveEvent.history.mergeRounds(liveEvent.status.regions);
+
+  const samples = createEventSeries(liveEvent).slice(-2);
+
+  assert.deepEqual(
+    samples.map((sample) => [sample.measuredMw, sample.isComplete]),
+    [
+      [100, true],
+      [50, false],
+    ],
+  );
+});
+
 test("bounds the samples of a week-long event without losing a round's devices", () => {
   const rounds = createRounds(1, 60_480);
   const regions = [createRegion("north", { rounds }), createRegion("south", { rounds })];

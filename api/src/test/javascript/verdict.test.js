@@ -45,6 +45,15 @@ test("raises no alarm for a deficit in the first minute, unless capacity is shor
   assert.deepEqual([0, 30].map(assessAtStart), ["Ramping up", "Below target"]);
 });
 
+test("shows that a scheduled event curtails devices during its ramp-in", () => {
+  const headlines = [0, 200].map(
+    (assignedCount) =>
+      assessEvent(createLiveEvent({ assigned_count: assignedCount }, "scheduled"), false, START_MILLIS - 1).headline,
+  );
+
+  assert.deepEqual(headlines, ["Scheduled", "Ramping up"]);
+});
+
 test("reports a cancel or an earlier end as pending even after the new hard end", () => {
   const headlines = /** @type {const} */ (["cancelled", "ended"]).map((state) => {
     const liveEvent = createLiveEvent({ pending_regions: ["south"] }, state);

@@ -16,10 +16,11 @@ import { TimeZone } from "./time-zone.js";
  * @property {{ refreshValue(isForced?: boolean): unknown }[]} [resources] refreshed while the page is open
  */
 
+const SUCCESS_NOTICE_MILLIS = 15_000;
 const ROLES = ["viewer", "dispatcher", "administrator"];
 
 export class Context {
-  /** @type {{ tone: Tone, text: string } | undefined} */
+  /** @type {{ tone: Tone, text: string, expiryMillis: number } | undefined} */
   notice;
   /** @type {Page | undefined} */
   page;
@@ -86,14 +87,15 @@ export class Context {
   }
 
   /**
-   * Shows the outcome of an action until it is dismissed or replaced.
+   * Shows the outcome of an action until it is dismissed or replaced. A success also expires.
    *
    * @param {Tone} tone
    * @param {string} text
    */
   showNotice(tone, text) {
     const nowMillis = this.getNowMillis();
-    this.notice = { tone, text: `${this.timeZone.formatTime(nowMillis, nowMillis)} · ${text}` };
+    const expiryMillis = tone === "good" ? nowMillis + SUCCESS_NOTICE_MILLIS : Infinity;
+    this.notice = { tone, expiryMillis, text: `${this.timeZone.formatTime(nowMillis, nowMillis)} · ${text}` };
     this.renderConsole();
   }
 }

@@ -64,7 +64,8 @@ function patchNode(actual, expected) {
  */
 function patchAttributes(actual, expected) {
   for (const name of actual.getAttributeNames()) {
-    if (!expected.hasAttribute(name)) {
+    // The user, not the page, opens a <details>.
+    if (!expected.hasAttribute(name) && name !== "open") {
       actual.removeAttribute(name);
     }
   }

@@ -22,6 +22,14 @@ export function formatNumber(value, fractionDigitCount = 0) {
 }
 
 /**
+ * @param {number | undefined} value
+ * @param {number} significantDigitCount
+ */
+export function formatEstimate(value, significantDigitCount) {
+  return value === undefined ? UNKNOWN : `≈ ${formatNumber(Number(value.toPrecision(significantDigitCount)))}`;
+}
+
+/**
  * Formats a power or an energy with one to three decimals, so that `scale` gets about four significant digits.
  *
  * @param {number | undefined} value
@@ -87,7 +95,7 @@ export function formatDuration(millis) {
  * @param {string} name
  */
 export function formatConstant(name) {
-  const words = name.replaceAll("_", " ").replace(/^ev /, "EV ");
+  const words = name.replaceAll("_", " ").replace(/^ev /, "EV ").replace("opt out", "opt-out");
   return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
@@ -100,6 +108,12 @@ export function formatScope(scope) {
     formatNames("type", scope.device_types?.map(formatConstant)),
   ];
   return parts.filter(Boolean).join(" · ") || "Whole fleet";
+}
+
+/** @param {Api.Exemption} exemption */
+export function formatCoverage(exemption) {
+  const homes = formatNames("home", exemption.home_ids, exemption.home_count);
+  return [homes, formatNames("device", exemption.device_ids, exemption.device_count)].filter(Boolean).join(" · ");
 }
 
 /**

@@ -1,7 +1,7 @@
 /** @file Collects, confirms and sends a new target, end or restore window of an event. */
 
 import { encodePath } from "../core/api.js";
-import { formatNumber, formatTarget, sumValues, UNKNOWN } from "../core/format.js";
+import { formatEstimate, formatNumber, formatTarget, sumValues } from "../core/format.js";
 import { renderCallout, renderFigures } from "../views/components.js";
 import { renderField } from "../views/forms.js";
 import { openChangeDialog, openFormDialog } from "./dialog.js";
@@ -44,7 +44,7 @@ export function openAmendDialog(context, status) {
       if (Object.values(request).every((value) => value === undefined)) {
         throw new Error("Change the target, the end or the restore window.");
       }
-      confirmAmendment(context, status, request);
+      return confirmAmendment(context, status, request);
     },
   );
 }
@@ -54,7 +54,7 @@ export function openAmendDialog(context, status) {
  * @param {Api.EventStatus} status
  * @param {Api.AmendRequest} request
  */
-function confirmAmendment(context, status, request) {
+async function confirmAmendment(context, status, request) {
   const { event } = status;
   const targetMw = request.target_mw ?? event.target_mw;
   const end = request.end ?? event.end;
@@ -62,17 +62,15 @@ function confirmAmendment(context, status, request) {
     request.restore_window_s === undefined ? getRestoreWindowMillis(event) : request.restore_window_s * 1000;
   const hardEnd = new Date(Date.parse(end) + windowMillis).toISOString();
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
+  const expectedHomeCount =
+    homeCount > 0 ? (homeCount * targetMw) / event.target_mw : await previewHomeCount(context, event, targetMw, end);
   const unreachableRegions = status.unreachable_regions.join(", ");
   openChangeDialog(context, {
     title: `Amend ${event.event_id}?`,
     renderDetails: () => [
       renderFigures([
         ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
-        [
-          "Homes, in proportion to the target",
-          homeCount > 0 ? `≈ ${formatNumber((homeCount * targetMw) / event.target_mw)}` : UNKNOWN,
-          `now ${formatNumber(homeCount)}`,
-        ],
+        ["Homes", formatEstimate(expectedHomeCount, 2), `now ${formatNumber(homeCount)}`],
       ]),
       renderEventTimes(context, Object.keys(event.shares_mw), { start: event.start, end, hard_end: hardEnd }),
       unreachableRegions &&
@@ -83,6 +81,23 @@ function confirmAmendment(context, status, request) {
     sendRequest: (key, confirm) =>
       context.api.sendChange("PATCH", encodePath`v1/events/${event.event_id}`, { ...request, confirm }, key),
   });
+}
+
+/**
+ * Estimates the homes of an event that has no devices yet. A failed preview must not prevent the amendment.
+ *
+ * @param {Context} context
+ * @param {Api.EventSummary} event
+ * @param {number} targetMw
+ * @param {string} end
+ */
+function previewHomeCount(context, { scope, start, priority }, targetMw, end) {
+  /** @type {Promise<Api.EventPreview>} */
+  const preview = context.api.readJson("v1/event-previews", { scope, start, end, priority, target_mw: targetMw });
+  return preview.then(
+    ({ home_count: homeCount }) => homeCount,
+    () => undefined,
+  );
 }
 
 /** @param {Api.EventSummary} event */

@@ -4,7 +4,7 @@ import { html } from "../core/dom.js";
 import {
   formatCount,
   formatDuration,
-  formatNumber,
+  formatEstimate,
   formatQuantity,
   formatScope,
   formatTarget,
@@ -55,7 +55,7 @@ export function renderPreviewSummary(context, preview) {
     renderFigures([
       ["Target", formatTarget(preview.target_mw)],
       ["Capacity", `${formatQuantity(preview.capacity_mw)} MW`, "for the whole event"],
-      ["Homes", `≈ ${formatNumber(preview.home_count)}`, formatCount(preview.device_count, "device")],
+      ["Homes", formatEstimate(preview.home_count, 3), formatCount(preview.device_count, "device")],
       ["Duration", formatDuration(Date.parse(preview.end) - Date.parse(preview.start))],
     ]),
     renderEventTimes(context, regions.length > 0 ? regions : preview.unreachable_regions, preview),

@@ -81,9 +81,11 @@ export function openChangeDialog(context, change) {
   /** @param {unknown} error */
   const handleFailure = (error) => {
     const problem = error instanceof ApiError ? error.problem : undefined;
-    // A 503 says that this attempt had no effect, and nothing about an earlier one.
-    state.isUnknown = !problem || (problem.status === 503 ? state.isUnknown : problem.status >= 500);
-    if (problem?.outcome === "refused") {
+    const isRefused = problem?.outcome === "refused";
+    const hadNoEffect = problem !== undefined && (problem.status < 500 || problem.status === 503);
+    // Only a refusal, which is recorded under the key, also settles an earlier attempt.
+    state.isUnknown = !isRefused && (state.isUnknown || !hadNoEffect);
+    if (isRefused || (error instanceof ApiError && error.hasType("idempotency-key-reused"))) {
       state.key = crypto.randomUUID();
     }
     if (problem && error instanceof ApiError && error.hasType("confirmation-required")) {

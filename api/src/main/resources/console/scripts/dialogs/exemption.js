@@ -2,7 +2,7 @@
 
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
-import { formatConstant } from "../core/format.js";
+import { formatConstant, formatCoverage } from "../core/format.js";
 import { renderProperties } from "../views/components.js";
 import { renderField, renderSelect } from "../views/forms.js";
 import { openChangeDialog, openFormDialog } from "./dialog.js";
@@ -77,6 +77,7 @@ export function openRemovalDialog(context, exemption) {
       html.p("Its devices can then be curtailed again, also by an event that is running now."),
       renderProperties([
         ["Kind", formatConstant(exemption.kind)],
+        ["Covers", formatCoverage(exemption)],
         ["Reason", exemption.reason],
       ]),
     ],

@@ -1,6 +1,6 @@
 /** @file Sums the regions' rounds, which are not synchronized, into one time series. */
 
-import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
+import { estimateRoundIntervalMillis, getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
 /** @import { LiveEvent } from "./monitor.js" */
 
@@ -26,13 +26,7 @@ const MINIMUM_BUCKET_MILLIS = 2000;
  * @returns {EventSample[]}
  */
 export function createEventSeries({ status, history }) {
-  const regions = Object.entries(status.event.shares_mw).map(([name, shareMw]) => ({
-    shareMw,
-    rounds: history.getRounds(name),
-    timeoutMillis: getRoundTimeoutMillis(history.getRounds(name)),
-    hasStopped: status.regions.some((region) => region.region === name && !isDispatching(region.state)),
-    lastRound: /** @type {Api.RoundStatus | undefined} */ (undefined),
-  }));
+  const regions = Object.keys(status.event.shares_mw).map((name) => describeRegion({ status, history }, name));
   const entries = regions
     .flatMap((region) => region.rounds.map((round) => ({ region, round, timeMillis: Date.parse(round.time) })))
     .sort((first, second) => first.timeMillis - second.timeMillis);
@@ -62,19 +56,39 @@ export function createEventSeries({ status, history }) {
 }
 
 /**
- * @param {{ shareMw: number, rounds: Api.RoundStatus[], timeoutMillis: number, hasStopped: boolean,
- *   lastRound: Api.RoundStatus | undefined }[]} regions
+ * @param {LiveEvent} liveEvent
+ * @param {string} name
+ */
+function describeRegion({ status, history }, name) {
+  const rounds = history.getRounds(name);
+  const state = status.regions.find(({ region }) => region === name)?.state;
+  const timeoutMillis = getRoundTimeoutMillis(rounds);
+  return {
+    shareMw: status.event.shares_mw[name] ?? 0,
+    rounds,
+    timeoutMillis,
+    // No round is expected from a region that is cut off or has stopped, so its last one counts for one interval.
+    finalTimeoutMillis: state && isDispatching(state) ? timeoutMillis : estimateRoundIntervalMillis(rounds),
+    hasStopped: state !== undefined && !isDispatching(state),
+    lastRound: /** @type {Api.RoundStatus | undefined} */ (undefined),
+  };
+}
+
+/**
+ * @param {ReturnType<typeof describeRegion>[]} regions
  * @param {number} timeMillis
  */
 function sumRegions(regions, timeMillis) {
   const sum = { targetMw: 0, measuredMw: /** @type {number | undefined} */ (undefined), marginMw: 0, isComplete: true };
-  for (const { shareMw, rounds, timeoutMillis, hasStopped, lastRound } of regions) {
+  for (const { shareMw, rounds, timeoutMillis, finalTimeoutMillis, hasStopped, lastRound } of regions) {
+    const isFinalRound = lastRound === rounds.at(-1);
+    const maxAgeMillis = isFinalRound ? finalTimeoutMillis : timeoutMillis;
     const targetMw = lastRound?.target_mw ?? shareMw;
     sum.targetMw += targetMw;
-    if (lastRound?.measured_mw !== undefined && timeMillis - Date.parse(lastRound.time) <= timeoutMillis) {
+    if (lastRound?.measured_mw !== undefined && timeMillis - Date.parse(lastRound.time) <= maxAgeMillis) {
       sum.measuredMw = (sum.measuredMw ?? 0) + lastRound.measured_mw;
       sum.marginMw = Math.hypot(sum.marginMw, lastRound.margin_mw ?? 0);
-    } else if (targetMw > 0 && !(hasStopped && lastRound === rounds.at(-1))) {
+    } else if (targetMw > 0 && !(hasStopped && isFinalRound)) {
       // A region that has stopped sheds nothing. Any other is unknown.
       sum.isComplete = false;
     }

@@ -10,6 +10,8 @@ import { RoundHistory } from "./round-history.js";
 
 /** An event stays on the overview this long after it finishes, so that the operator sees its devices return. */
 const FINISHED_EVENT_DELAY_MILLIS = 180_000;
+/** A scheduled event may curtail devices up to this long before its start. */
+const MAX_RAMP_IN_MILLIS = 7_200_000;
 
 export class Monitor {
   #api;
@@ -49,7 +51,7 @@ export class Monitor {
     return this.health.isStale() || this.unfinishedEvents.isStale();
   }
 
-  /** Returns the events that are running, are pending in a region, or have just finished. */
+  /** Returns the events that are about to start, are running, are pending in a region, or have just finished. */
   listLiveEvents() {
     return [...this.#events.values()].map(({ resource }) => resource);
   }
@@ -96,7 +98,8 @@ export class Monitor {
   async #fetchUnfinishedEvents() {
     /** @type {Api.EventSummaryPage} */
     const page = await this.#api.readJson("v1/events?unfinished_only=true&limit=1000");
-    this.#watchEvents(page.items.filter((event) => event.state !== "scheduled").map((event) => event.event_id));
+    const mayHaveDevices = page.items.filter((event) => Date.parse(event.start) <= Date.now() + MAX_RAMP_IN_MILLIS);
+    this.#watchEvents(mayHaveDevices.map((event) => event.event_id));
     return page.items;
   }
 

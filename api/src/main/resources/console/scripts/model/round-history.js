@@ -13,11 +13,18 @@ export function isDispatching(state) {
  * @param {Api.RoundStatus[]} rounds
  */
 export function getRoundTimeoutMillis(rounds) {
+  return Math.max(MINIMUM_ROUND_TIMEOUT_MILLIS, 3 * estimateRoundIntervalMillis(rounds));
+}
+
+/**
+ * Returns the median of the last intervals, which one outage or one early round does not affect, or 0.
+ *
+ * @param {Api.RoundStatus[]} rounds
+ */
+export function estimateRoundIntervalMillis(rounds) {
   const times = rounds.slice(-6).map((round) => Date.parse(round.time));
   const gaps = times.slice(1).map((time, index) => time - (times[index] ?? time));
-  // The median is unaffected by one outage or one early round.
-  const intervalMillis = gaps.sort((first, second) => first - second)[(gaps.length - 1) >> 1] ?? 0;
-  return Math.max(MINIMUM_ROUND_TIMEOUT_MILLIS, 3 * intervalMillis);
+  return gaps.sort((first, second) => first - second)[(gaps.length - 1) >> 1] ?? 0;
 }
 
 export class RoundHistory {

@@ -1,6 +1,6 @@
 /** @file Decides, in one phrase, whether an event's target holds. */
 
-import { formatCount, formatDuration, formatQuantity, sumValues } from "../core/format.js";
+import { formatCount, formatDuration, formatNumber, formatQuantity, sumValues } from "../core/format.js";
 import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
 /** @import { Tone } from "../core/context.js" */
@@ -49,8 +49,8 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   switch (event.state) {
     case "scheduled":
       return {
-        tone: status.pending_regions.length + status.unreachable_regions.length > 0 ? "warning" : "neutral",
-        headline: "Scheduled",
+        tone: status.assigned_count + status.unreachable_regions.length > 0 ? "warning" : "neutral",
+        headline: status.assigned_count > 0 ? "Ramping up" : "Scheduled",
         detail: `Starts in ${formatDuration(Date.parse(event.start) - nowMillis)}.`,
       };
     case "active":
@@ -108,7 +108,11 @@ function compareWithTarget(status, nowMillis) {
   if (Math.abs(errorMw) <= Math.max(marginMw, TOLERANCE_FRACTION * targetMw)) {
     return marginMw > LARGE_FRACTION * targetMw
       ? { tone: "warning", headline: "Uncertain", detail: "The 95% interval is wider than ±10% of the target." }
-      : { tone: "good", headline: "Target holds", detail: `Within ${difference} of the target.` };
+      : {
+          tone: "good",
+          headline: "Target holds",
+          detail: `The deviation is ${formatNumber((100 * errorMw) / targetMw, 1)}% of the target.`,
+        };
   }
   if (errorMw > 0) {
     return { tone: "warning", headline: "Above target", detail: `${difference} more than the target.` };

@@ -7,6 +7,8 @@ import { PagedList } from "../views/paged-list.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 
+const MAX_INLINE_DETAIL_LENGTH = 240;
+
 /**
  * @param {Context} context
  * @returns {Page}
@@ -48,5 +50,11 @@ function renderDetail(entry) {
   if ("subject_ids" in entry) {
     return [entry.subject_ids.join(", "), html.small(entry.reason)];
   }
-  return [entry.refusal && html.p(renderBadge("warning", "Refused"), entry.refusal), html.code(entry.detail)];
+  const { refusal, detail, hash } = entry;
+  return [
+    refusal && html.p(renderBadge("warning", "Refused"), refusal),
+    detail.length > MAX_INLINE_DETAIL_LENGTH
+      ? html.details({ "data-key": hash }, html.summary(html.code(`${detail.slice(0, 60)}…`)), html.code(detail))
+      : html.code(detail),
+  ];
 }

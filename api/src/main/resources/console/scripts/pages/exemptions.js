@@ -1,7 +1,7 @@
 /** @file The exemptions and opt-outs in force. */
 
 import { html } from "../core/dom.js";
-import { formatConstant, formatNames } from "../core/format.js";
+import { formatConstant, formatCoverage } from "../core/format.js";
 import { openExemptionDialog, openRemovalDialog } from "../dialogs/exemption.js";
 import { renderButton, renderPageHeader, renderPanel, renderTable } from "../views/components.js";
 import { PagedList } from "../views/paged-list.js";
@@ -42,14 +42,7 @@ export function renderExemptionTable(context, exemptions, hasSubjects) {
   return renderTable("Exemptions", exemptions, [
     ["ID", (item) => html.code(item.exemption_id)],
     ["Kind", (item) => formatConstant(item.kind) + (item.event_id ? ` of ${item.event_id}` : "")],
-    hasSubjects && [
-      "Covers",
-      (item) =>
-        [formatNames("home", item.home_ids, item.home_count), formatNames("device", item.device_ids, item.device_count)]
-          .filter(Boolean)
-          .join(" · "),
-      "wrap",
-    ],
+    hasSubjects && ["Covers", formatCoverage, "wrap"],
     ["Reason", (item) => item.reason, "wrap"],
     ["Until", (item) => (item.until ? timeZone.formatDateTime(item.until) : "No end")],
     hasSubjects && [

@@ -1,7 +1,7 @@
 /** @file The form for a new event, beside its preview. */
 
 import { html } from "../core/dom.js";
-import { formatConstant, formatNumber, formatQuantity } from "../core/format.js";
+import { formatConstant, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
 import { openCreateDialog, renderPreviewSummary } from "../dialogs/create-event.js";
 import {
   renderButton,
@@ -156,7 +156,7 @@ function renderPreview(context, preview) {
       ],
       ["Candidates", (quote) => formatNumber(quote.candidate_count), "number"],
       ["Devices", (quote) => formatNumber(quote.device_count), "number"],
-      ["Homes", (quote) => `≈ ${formatNumber(quote.home_count)}`, "number"],
+      ["Homes", (quote) => formatEstimate(quote.home_count, 3), "number"],
     ]),
   ];
 }

@@ -103,7 +103,7 @@ function renderVersion(context, { event: { manifest }, regions }, versionCount) 
           `${formatKilowattHours(totals.shed_wh)} kWh`,
           totals.standard_error_wh > 0 && `± ${formatMargin(totals)} (95%)`,
         ],
-        ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "in the 3 h after the event"],
+        ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"],
         ["Devices", formatNumber(totals.treated_count), "selected by any round"],
         ["Control group", formatNumber(totals.control_count), "never commanded"],
         ["Missing intervals", formatNumber(totals.missing_interval_count), "credited with no shed"],

@@ -20,7 +20,7 @@ export function renderSignIn(signIn, errorText) {
       ),
       errorText && renderCallout("critical", errorText),
       html.button({ class: "primary" }, "Sign in"),
-      html.p({ class: "muted" }, "An administrator issues one with ", html.code("gridshed token create"), "."),
+      html.p({ class: "muted" }, "An administrator issues tokens with ", html.code("gridshed token create"), "."),
     ]),
   );
 }

@@ -49,12 +49,17 @@ export function renderEventPanel(context, liveEvent, isStale) {
           renderMeasurement(context, status),
           renderProperties([
             ["Start", timeZone.formatTime(event.start, nowMillis)],
-            ["End", timeZone.formatTime(event.end, nowMillis) + remainingTime],
+            [
+              event.state === "cancelled" ? "Planned end" : "End",
+              timeZone.formatTime(event.end, nowMillis) + remainingTime,
+            ],
             ["Hard end", timeZone.formatTime(event.hard_end, nowMillis) + pendingNote],
           ]),
         ),
         renderEventChart(context, liveEvent),
       ),
+      status.unreachable_regions.length > 0 &&
+        html.p({ class: "stale-note" }, `These counts lack ${status.unreachable_regions.join(", ")}.`),
       renderCounts(status),
     ],
     renderActions(context, status),

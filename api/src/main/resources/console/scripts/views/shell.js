@@ -92,6 +92,7 @@ export function renderShell(context, pageName, signOut) {
       html.div(
         { role: "status", class: "notice" },
         notice &&
+          nowMillis < notice.expiryMillis &&
           html.div(
             { class: `alert ${notice.tone}` },
             html.p(notice.text),

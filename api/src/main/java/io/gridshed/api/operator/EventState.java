@@ -9,10 +9,6 @@ public enum EventState {
     ENDED,
     CANCELLED;
 
-    public boolean isFinished() {
-        return this == ENDED || this == CANCELLED;
-    }
-
     public static EventState at(long nowMillis, long startMillis, long endMillis, long hardEndMillis) {
         if (nowMillis < startMillis) {
             return SCHEDULED;

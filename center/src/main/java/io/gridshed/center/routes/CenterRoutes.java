@@ -97,7 +97,7 @@ public final class CenterRoutes {
                         CancelRequest.class,
                         (request, body) -> events.cancelAllEvents(getCaller(request), body)),
                 Route.define("GET", "/v1/events", Role.VIEWER, "List events, newest first")
-                        .addQueryParameter("unfinished_only", "If true, leave out ended and cancelled events.")
+                        .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> events.listEvents(

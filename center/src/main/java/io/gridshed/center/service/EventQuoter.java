@@ -198,6 +198,7 @@ final class EventQuoter {
                 quote.getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
-                replica.read(CenterState::getDirectory).estimateHomeCount(region, scope, deviceCount));
+                replica.read(CenterState::getDirectory)
+                        .estimateHomeCount(region, scope, quote.getCandidateCount(), deviceCount));
     }
 }

@@ -100,9 +100,7 @@ public final class EventService {
         return Page.collect(
                 replica.readCurrent(state -> state.getEvents().listEvents()).reversed().stream()
                         .filter(event -> event.getEventNumber() < beforeNumber)
-                        .filter(event -> !isUnfinishedOnly
-                                || !EventViews.getState(event, replica.getEpochMillis())
-                                        .isFinished()),
+                        .filter(event -> !isUnfinishedOnly || EventViews.isUnfinished(event, replica.getEpochMillis())),
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
                 event -> EventViews.summarizeEvent(event, replica.getEpochMillis()));

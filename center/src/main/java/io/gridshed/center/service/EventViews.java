@@ -77,6 +77,13 @@ final class EventViews {
         return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
     }
 
+    /** Includes an event whose devices are still returning over the ramp of a cancel. */
+    static boolean isUnfinished(EventRecord event, long nowMillis) {
+        boolean isCancelledInEveryRegion =
+                !event.getIsCancelled() && getState(event, nowMillis) == EventState.CANCELLED;
+        return nowMillis < EventTable.getHardEndMillis(event) && !isCancelledInEveryRegion;
+    }
+
     static EventState getState(EventRecord event, long nowMillis) {
         long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
         // The node that took the cancel may have had a clock that was ahead of this one.

@@ -127,6 +127,7 @@ class ConsoleEndToEndTest {
             tab.clickButton("Amend…");
             tab.fillField("Target (MW)", "900");
             tab.clickButton("Review");
+            tab.awaitText("dialog[open]", "900 MW", "Homes≈");
             tab.clickButton("Amend event");
             tab.awaitText("dialog", "times the capacity");
             assertThat(getEvent("long").targetMw()).isEqualTo(0.1);
@@ -271,8 +272,10 @@ class ConsoleEndToEndTest {
             south.awaitText("[aria-label=Commands]", "Curtail", "Release");
             south.awaitText("[aria-label=Exemptions]", "medical need");
             south.inspectPage("region-device");
-            south.clickButton("Stop all…");
-            south.clickButton("Stop all events");
+            south.awaitCount("dialog", 0);
+            south.page.keyboard().press("Alt+s");
+            south.awaitText("dialog", "Stop all events in south?");
+            south.page.keyboard().press("Enter");
             south.awaitText(".notice", "Cancel of all events: acknowledged");
             south.clickLink("Audit log");
             south.awaitText("main tbody tr:first-child", "Cancel", "E1");

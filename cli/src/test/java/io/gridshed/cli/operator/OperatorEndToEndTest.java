@@ -151,6 +151,25 @@ class OperatorEndToEndTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"center", "north"})
+    void listsAnEventAsUnfinishedUntilItIsCancelled(String site) throws IOException {
+        String eventId = "unfinished-" + site;
+        var request = ApiRequest.of("GET", "/v1/events").withQuery("unfinished_only", true);
+        try (var client = OperatorClient.connect(cluster.directory, site)) {
+            cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id", eventId);
+            assertThat(client.send(request, JsonNode.class).findValuesAsText("event_id"))
+                    .contains(eventId);
+
+            cluster.runForJson("event cancel", eventId);
+
+            await().atMost(InProcessCluster.TIMEOUT)
+                    .until(() -> !client.send(request, JsonNode.class)
+                            .findValuesAsText("event_id")
+                            .contains(eventId));
+        }
+    }
+
     @Test
     void refusesADefectiveFileWholeEvenWhileItIsStillUploading() throws IOException {
         String rows = IntStream.range(0, 100_000)

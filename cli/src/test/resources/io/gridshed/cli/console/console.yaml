@@ -8,6 +8,8 @@ cluster:
   nodes_per_region: 1
   center_nodes: 1
   settings:
+    # Long enough for a first quote on a slow machine.
+    center: {quote_timeout: PT7S}
     dispatch: {round_interval: PT2S}
 fleet:
   region_fractions: {north: 0.5, south: 0.5}

@@ -105,8 +105,8 @@ public final class DeviceDirectory {
                         .toList());
     }
 
-    /** Returns the expected number of homes among {@code deviceCount} of the region's devices in {@code scope}. */
-    public long estimateHomeCount(String region, EventScope scope, long deviceCount) {
+    /** Applies {@link HomeCounts#estimateHomes} to the region's devices in {@code scope}. */
+    public long estimateHomeCount(String region, EventScope scope, long candidateCount, long deviceCount) {
         RoaringBitmap devices = findOwnedDevices(region);
         if (scope.getSubstationsCount() > 0) {
             devices.and(table.findDevicesByName(DeviceField.SUBSTATION, scope.getSubstationsList()));
@@ -119,7 +119,7 @@ public final class DeviceDirectory {
                     devices,
                     index -> scope.getDeviceTypesList().contains(table.getValue(DeviceField.DEVICE_TYPE, index)));
         }
-        return HomeCounts.estimateHomes(table, devices, deviceCount);
+        return HomeCounts.estimateHomes(table, devices, candidateCount, deviceCount);
     }
 
     public String getRegion(int index) {

@@ -23,9 +23,12 @@ public final class HomeCounts {
         return homes.cardinality() + unnamedHomeCount;
     }
 
-    /** Returns the expected number of distinct homes among {@code sampleCount} of {@code devices}, drawn uniformly. */
-    public static long estimateHomes(DeviceTable table, RoaringBitmap devices, long sampleCount) {
-        double fraction = Math.min(1, sampleCount / Math.max(1.0, devices.getCardinality()));
+    /**
+     * Returns the expected number of distinct homes among {@code sampleCount} devices, drawn uniformly from
+     * {@code candidateCount} of {@code devices}. The candidates are taken to be whole homes, since a home has one link.
+     */
+    public static long estimateHomes(DeviceTable table, RoaringBitmap devices, long candidateCount, long sampleCount) {
+        double fraction = Math.min(1, sampleCount / Math.max(1.0, (double) candidateCount));
         var coveredProbabilities = new IntColumn();
         double homeCount = 0;
         for (IntIterator iterator = devices.getIntIterator(); iterator.hasNext(); ) {
@@ -36,6 +39,6 @@ public final class HomeCounts {
             coveredProbabilities.setValue(home, Float.floatToRawIntBits((float) (covered + added)));
             homeCount += added;
         }
-        return Math.round(homeCount);
+        return Math.round(homeCount * candidateCount / Math.max(1, devices.getCardinality()));
     }
 }

@@ -26,9 +26,10 @@ class HomeCountsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "150, 125", "300, 200", "400, 200"})
-    void estimatesTheHomesOfAUniformSample(long sampleCount, long expectedHomeCount) {
-        assertThat(HomeCounts.estimateHomes(createTable(), RoaringBitmap.bitmapOfRange(0, 300), sampleCount))
+    @CsvSource({"0, 0, 0", "300, 0, 0", "300, 150, 125", "300, 300, 200", "60, 30, 25"})
+    void estimatesTheHomesOfAUniformSample(long candidateCount, long sampleCount, long expectedHomeCount) {
+        assertThat(HomeCounts.estimateHomes(
+                        createTable(), RoaringBitmap.bitmapOfRange(0, 300), candidateCount, sampleCount))
                 .isEqualTo(expectedHomeCount);
     }
 }

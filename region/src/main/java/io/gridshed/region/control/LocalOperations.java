@@ -23,6 +23,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
@@ -121,8 +122,8 @@ public final class LocalOperations {
         int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
         return Page.collect(
                 Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1)
-                        .filter(index -> !isUnfinishedOnly
-                                || !summarizeEvent(events.get(index)).state().isFinished()),
+                        .filter(index ->
+                                !isUnfinishedOnly || events.get(index).getPhase() != EventPhase.EVENT_PHASE_FINISHED),
                 page.limit(),
                 String::valueOf,
                 index -> summarizeEvent(events.get(index)));

@@ -50,7 +50,7 @@ final class LocalRoutes {
                         .respondWithPage(
                                 Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
                 Route.define("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
-                        .addQueryParameter("unfinished_only", "If true, leave out ended and cancelled events.")
+                        .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> operations.listEvents(
