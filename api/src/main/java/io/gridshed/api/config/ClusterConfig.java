@@ -35,7 +35,7 @@ public record ClusterConfig(
     public static final String CENTER = "center";
 
     private static final List<String> SETTINGS_SECTIONS =
-            List.of("center", "control", "dispatch", "gateway", "openadr", "readings", "replication", "results");
+            List.of("center", "dispatch", "gateway", "openadr", "readings", "results");
     private static final Pattern NAME = Pattern.compile("[a-z]([a-z0-9-]{0,46}[a-z0-9])?");
 
     public ClusterConfig {

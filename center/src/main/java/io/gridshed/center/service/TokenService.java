@@ -13,6 +13,7 @@ import io.gridshed.api.operator.TokenDetails;
 import io.gridshed.api.operator.TokenRequest;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.TokenRecord;
@@ -64,7 +65,8 @@ public final class TokenService {
     public OperationResponse revokeToken(Caller caller, String callerTokenId, String tokenId) {
         Checks.checkName("token_id", tokenId);
         Decision decision = runner.commitRequest(caller, "revoke_token", tokenId, operation -> {
-            if (!readTokens().containsKey(tokenId)) {
+            // A token that was issued after a restored backup is valid, but has no record.
+            if (!readTokens().containsKey(tokenId) && !replica.read(CenterState::wasRestored)) {
                 operation.setRefusal(
                         RequestRunner.createRefusal(Refusal.Reason.REASON_NOT_FOUND, "Unknown token_id: " + tokenId));
             } else if (tokenId.equals(callerTokenId)) {

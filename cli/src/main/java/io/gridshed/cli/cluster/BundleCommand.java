@@ -1,9 +1,11 @@
 package io.gridshed.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import io.gridshed.api.cluster.NodeProcesses;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.SecretGenerator;
 import io.gridshed.api.operator.Checks;
@@ -13,8 +15,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -52,7 +57,7 @@ final class BundleCommand implements Callable<Integer> {
         for (NodeConfig node : nodes) {
             Path bundle = outputDirectory.resolve(node.id());
             Checks.checkInput(!Files.exists(bundle), bundle + " already exists");
-            for (Path file : directory.getSecrets().listNodeFiles(node.id())) {
+            for (Path file : listSecretFiles(directory.getSecrets(), config, node)) {
                 Checks.checkInput(
                         Files.exists(file),
                         file + " does not exist. 'gridshed certificate issue' creates a node's certificate.");
@@ -67,18 +72,34 @@ final class BundleCommand implements Callable<Integer> {
             }
         }
         for (NodeConfig node : nodes) {
-            writeBundle(directory, node.id());
+            writeBundle(directory, node.id(), listSecretFiles(directory.getSecrets(), config, node));
             command.commandLine().getOut().println(outputDirectory.resolve(node.id()) + " is for host " + node.host());
         }
         return ExitStatus.SUCCESS;
     }
 
-    private void writeBundle(ClusterDirectory directory, String nodeId) throws IOException {
+    /** A center node also needs the files in the secrets directory that its OpenADR settings name. */
+    private static List<Path> listSecretFiles(ClusterSecrets secrets, ClusterConfig config, NodeConfig node) {
+        List<Path> files = new ArrayList<>(secrets.listNodeFiles(node.id()));
+        JsonNode openAdr = config.settings().get("openadr");
+        if (node.isCenter() && openAdr != null) {
+            Stream.of("client_secret_file", "ca_file")
+                    .flatMap(key -> openAdr.findValues(key).stream())
+                    .filter(JsonNode::isTextual)
+                    .map(name -> secrets.directory().resolve(name.asText()).normalize())
+                    .filter(file -> file.startsWith(secrets.directory()))
+                    .forEach(files::add);
+        }
+        return files;
+    }
+
+    private void writeBundle(ClusterDirectory directory, String nodeId, List<Path> secretFiles) throws IOException {
         ClusterDirectory bundle = ClusterDirectory.at(outputDirectory.resolve(nodeId));
-        Path secrets =
-                ClusterDirectory.createPrivateDirectories(bundle.getSecrets().directory());
-        for (Path file : directory.getSecrets().listNodeFiles(nodeId)) {
-            SecretGenerator.writeSecret(secrets.resolve(file.getFileName()), Files.readString(file));
+        for (Path file : secretFiles) {
+            Path relativePath = directory.getSecrets().directory().relativize(file);
+            Path copy = bundle.getSecrets().directory().resolve(relativePath);
+            ClusterDirectory.createPrivateDirectories(Objects.requireNonNull(copy.getParent()));
+            SecretGenerator.writeSecret(copy, Files.readString(file));
         }
         Files.copy(directory.configFile(), bundle.configFile());
         if (movesLogs) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,9 @@ class DeploymentCommandsTest {
     @Test
     void givesANodeOnlyItsOwnSecretsAndMovesItsLogsOnce() throws IOException {
         Path bundle = directory.resolve("bundles/north-2");
+        Files.writeString(cluster.getSecrets().directory().resolve("operator.secret"), "secret");
+        cluster.writeConfig(cluster.readConfig()
+                .withSettings("openadr", Map.of("servers", List.of(Map.of("client_secret_file", "operator.secret")))));
 
         assertThat(runCli("cluster bundle --with-logs --output " + directory.resolve("bundles")))
                 .isZero();
@@ -56,6 +60,8 @@ class DeploymentCommandsTest {
         }
         assertThat(Files.getPosixFilePermissions(bundle.resolve("secrets/device-secret")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(directory.resolve("bundles/center-1/secrets/operator.secret"))
+                .hasContent("secret");
         assertThat(bundle.resolve("nodes/north-2/control-log/initialized")).exists();
         assertThat(runCli("cluster bundle --with-logs --output " + directory.resolve("again")))
                 .isEqualTo(2);

@@ -81,6 +81,9 @@ class BackupEndToEndTest {
     }
 
     private void restoreCenter() throws IOException {
+        JsonNode token = cluster.runForJson("token create later --role viewer");
+        Path tokenFile = Files.writeString(
+                directory.resolve("later.token"), token.get("token").asText());
         eraseSite("center");
         restoreSites("center");
         cluster.awaitRegions();
@@ -89,6 +92,8 @@ class BackupEndToEndTest {
                 .containsExactly("later");
         assertThat(cluster.runForJson("device show moved").findValue("region").asText())
                 .isEqualTo("south");
+        cluster.runForJson("token revoke", token.get("token_id").asText());
+        assertThat(cluster.runCli("event list --token-file", tokenFile).err()).contains("revoked");
         cluster.runForJson("device exempt late --reason after-restore");
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> getRegion("north").get("exempt_count").asInt() == 2);

@@ -38,6 +38,7 @@ public final class CenterState {
     public static final int FORMAT_VERSION = 1;
     public static final String CENTER_SITE = "center";
 
+    private static final String RESTORE_ACTION = "restore_backup";
     private static final byte[] NO_RESULT = {};
 
     private final CenterExtension extension;
@@ -179,8 +180,14 @@ public final class CenterState {
                 .setTimeMillis(nowMillis)
                 .setSite(CENTER_SITE)
                 .setPrincipal(CenterRecovery.PRINCIPAL)
-                .setAction("restore_backup")
+                .setAction(RESTORE_ACTION)
                 .setDetail(auditDetail));
+    }
+
+    /** Returns whether this state has ever been restored from a backup. This scans the audit log. */
+    public boolean wasRestored() {
+        return auditLog.listRecords(0, Integer.MAX_VALUE).stream()
+                .anyMatch(record -> record.getAction().equals(RESTORE_ACTION));
     }
 
     private Decision decideOnce(OperatorRequest request, long nowMillis) {
