@@ -37,9 +37,26 @@ With three voters a starting node hears from everybody. With five it hears from 
 quorum that was *complete* before the query. It misses one that completes later: the silent node may be a leader that
 still counts this node's forgotten acknowledgement, or a candidate that still counts its forgotten vote. So, unless all
 voters reply, the node waits until old elections have timed out, and requires the reply of any leader that the others
-name. This rests on timing and leaves a gap for a paused leader, which the manual states. Having the repliers refuse
-the silent leader's term would close that part, at the price of an election; it is not built. This came from reasoning,
-not from a failing test.
+name. That first version rested on timing, and we knew by reasoning of one gap in it, for a paused leader.
+
+A five-voter model (`model/restart_five_voters.pml`) then showed that gap and a second one:
+
+| Counterexample | Depth | Remedy |
+|---|---|---|
+| Leader L holds the acknowledgement of R and pauses. R restarts on an old disk. The others no longer name L, so R may vote. L resumes and commits with one more voter, A. R, B and C elect a leader without the entry. | 26 | Unless the leader of the highest term replies, the three repliers durably refuse that term |
+| A paused candidate holds R's vote, resumes, and gets its third vote. R has voted for another candidate in the same term. | 19 | The transport discards a vote that arrives after the longest election timeout. We had assumed that the timeout in Ratis was enough, but only the candidate's own thread checks it. |
+
+With both remedies the search is complete and finds nothing: 4,022,193 states in 12 s for two terms, and 83,911,233
+states in 268 s for three (with hash compaction, which can miss states). Two of the five voters campaign in the model.
+Neither counterexample was reproduced on real processes; the tests check the fence and the deadline themselves.
+
+| Other option | Why not |
+|---|---|
+| A restarted voter never votes before it has caught up, unless all voters reply | Needs no clock, but after a power loss the group would wait for all five |
+| Always fence | An election at every restart while one voter is down. With the leader's own reply, its last entry already bounds the forgotten acknowledgements. |
+| Keep the fence in memory | The fencing voter may restart, hear from everybody, and accept the old leader again |
+| The leader forgets old acknowledgements after a lease | A second rule that depends on clocks, inside the commit path of Ratis |
+| Fence one term further, for candidates too | A silent candidate's term has no upper bound, since pre-votes raise nobody else's |
 
 A voter with an empty directory is no evidence at all. If a majority is empty the group waits, although one intact disk
 may hold everything, because nobody can show that it does.

@@ -30,6 +30,7 @@ final class CatchUp {
     private final Set<LogPeer> knownPeers;
     private final Stopwatch sinceStart = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
+    private long fenceTerm;
 
     CatchUp(LogOptions options, LocalReplica replica, PeerClient peers, VoteFilter voteFilter) {
         this.options = options;
@@ -86,10 +87,23 @@ final class CatchUp {
                 .flatMap(status -> RatisTypes.getVoterSets(status).stream())
                 .flatMap(List::stream)
                 .forEach(knownPeers::add);
-        switch (RestartRule.evaluate(options.nodeId(), replies, haveOldElectionsEnded)) {
+        switch (RestartRule.evaluate(options.nodeId(), replies, haveOldElectionsEnded, fenceTerm)) {
             case RestartRule.Bounds bounds -> voteFilter.updateBounds(bounds);
+            case RestartRule.Fence fence -> requestFence(fence);
             case RestartRule.Wait wait -> reportWaiting(wait.reason());
         }
+    }
+
+    /** A failed request needs no handling: the next round of replies shows who has fenced the term. */
+    private void requestFence(RestartRule.Fence fence) {
+        fenceTerm = fence.term();
+        CompletableFuture.allOf(knownPeers.stream()
+                        .filter(peer -> fence.nodeIds().contains(peer.nodeId()))
+                        .map(peer -> peers.fenceTerm(peer, fence.term(), STATUS_TIMEOUT)
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        reportWaiting("voters " + fence.nodeIds() + " have not fenced term=" + fence.term());
     }
 
     private void reportWaiting(String reason) {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedTransport implements ServerFactory {
     private final GrpcFactory grpcFactory;
     private final VoteFilter voteFilter;
+    private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final AppendSerializer serializer = new AppendSerializer();
@@ -47,9 +48,14 @@ final class GuardedTransport implements ServerFactory {
     }
 
     GuardedTransport(
-            GrpcFactory grpcFactory, VoteFilter voteFilter, ReplicaDirectory directory, SnapshotStore snapshots) {
+            GrpcFactory grpcFactory,
+            VoteFilter voteFilter,
+            ElectionDeadline electionDeadline,
+            ReplicaDirectory directory,
+            SnapshotStore snapshots) {
         this.grpcFactory = grpcFactory;
         this.voteFilter = voteFilter;
+        this.electionDeadline = electionDeadline;
         this.directory = directory;
         this.snapshots = snapshots;
     }
@@ -64,6 +70,14 @@ final class GuardedTransport implements ServerFactory {
         var appender = new FollowerAppender(division, leaderState, follower, snapshots::recordTransferProgress);
         appenders.put(follower.getId(), appender);
         return appender;
+    }
+
+    /** Makes this replica refuse appends up to {@code term}, for good. Appends in progress end first. */
+    CompletableFuture<?> fenceTerm(long term) {
+        return serializer.submit(() -> {
+            directory.fenceTerm(term);
+            return CompletableFuture.completedFuture(true);
+        });
     }
 
     /** Returns one appender per follower while this replica leads. */
@@ -103,9 +117,14 @@ final class GuardedTransport implements ServerFactory {
         voteFilter.checkVote(request);
         if (!request.getPreVote()) {
             directory.syncVote();
+            electionDeadline.recordRequest(request.getCandidateTerm());
         }
         try {
-            return rpc.requestVote(request);
+            RequestVoteReplyProto reply = rpc.requestVote(request);
+            if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+                electionDeadline.checkReply(request.getCandidateTerm());
+            }
+            return reply;
         } catch (StatusRuntimeException e) {
             // A channel to a peer that was down backs off for up to 120 s. A new channel connects at once.
             if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
@@ -119,11 +138,22 @@ final class GuardedTransport implements ServerFactory {
     private CompletableFuture<AppendEntriesReplyProto> receiveEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
         checkAddressee(server, request.getServerRequest());
-        voteFilter.checkLeaderTerm(request.getLeaderTerm());
+        checkLeaderTerm(request.getLeaderTerm());
         AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
-                : serializer.submit(() -> server.appendEntriesAsync(corrected));
+                : serializer.submit(() -> {
+                    // A fence may have been queued ahead of this request.
+                    checkLeaderTerm(request.getLeaderTerm());
+                    return server.appendEntriesAsync(corrected);
+                });
+    }
+
+    private void checkLeaderTerm(long leaderTerm) throws IOException {
+        voteFilter.checkLeaderTerm(leaderTerm);
+        if (leaderTerm <= directory.getFencedTerm()) {
+            throw new IOException("leaderTerm=" + leaderTerm + " is not above fencedTerm=" + directory.getFencedTerm());
+        }
     }
 
     /**
@@ -159,10 +189,10 @@ final class GuardedTransport implements ServerFactory {
     private InstallSnapshotReplyProto receiveSnapshotChunk(RaftServer server, InstallSnapshotRequestProto request)
             throws IOException {
         checkAddressee(server, request.getServerRequest());
-        voteFilter.checkLeaderTerm(request.getLeaderTerm());
         var groupId = ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId());
         // Installation discards queued log writes without completing them, so it must not overlap an append.
         CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submit(() -> {
+            checkLeaderTerm(request.getLeaderTerm());
             if (server.getDivision(groupId).getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
                 throw new IOException("The previous snapshot is still being restored");
             }

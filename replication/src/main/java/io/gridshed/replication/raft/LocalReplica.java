@@ -91,6 +91,8 @@ final class LocalReplica {
     ReplicaStatus getStatus() {
         // Readiness is read first: a reply that claims it must report an entry from after the catch-up.
         boolean isReady = readiness.getAsBoolean();
+        // Likewise the fence: the entry must include every append that preceded it.
+        long fencedTerm = directory.getFencedTerm();
         TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
         TermIndex lastEntry =
                 logEnd == null ? snapshots.getLastEntry() : Comparators.max(logEnd, snapshots.getLastEntry());
@@ -102,6 +104,7 @@ final class LocalReplica {
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setIsInitialized(directory.isInitialized())
                 .setIsReady(isReady)
+                .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .addAllVoterSets(
                         getVoterSets().stream().map(RatisTypes::toMemberList).toList())

@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.primitives.Longs;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.proto.ReplicaStatus;
@@ -99,6 +100,12 @@ final class PeerClient implements AutoCloseable {
                         entry,
                         createOptions(timeout).withWaitForReady())
                 .thenApply(reply -> reply.length > 0);
+    }
+
+    /** Completes once {@code peer} durably refuses appends up to {@code term}. */
+    CompletableFuture<Void> fenceTerm(LogPeer peer, long term, Duration timeout) {
+        return call(peer, protocol.getFenceTermMethod(), Longs.toByteArray(term), createOptions(timeout))
+                .thenAccept(_ -> {});
     }
 
     CompletableFuture<Void> changeMembers(LogPeer leader, List<LogPeer> members) {

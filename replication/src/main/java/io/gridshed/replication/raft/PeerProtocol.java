@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.gridshed.replication.proto.MemberList;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
@@ -30,6 +32,7 @@ final class PeerProtocol {
     private final MethodDescriptor<byte[], byte[]> getStatusMethod;
     private final MethodDescriptor<byte[], byte[]> proposeMethod;
     private final MethodDescriptor<byte[], byte[]> changeMembersMethod;
+    private final MethodDescriptor<byte[], byte[]> fenceTermMethod;
     private final String serviceName;
 
     /** The service name includes {@code groupName}, so that a misconfigured peer of another group cannot answer. */
@@ -38,6 +41,7 @@ final class PeerProtocol {
         getStatusMethod = createMethod("GetStatus", MethodDescriptor.MethodType.BIDI_STREAMING);
         proposeMethod = createMethod("Propose", MethodDescriptor.MethodType.UNARY);
         changeMembersMethod = createMethod("ChangeMembers", MethodDescriptor.MethodType.UNARY);
+        fenceTermMethod = createMethod("FenceTerm", MethodDescriptor.MethodType.UNARY);
     }
 
     /** A stream that answers each empty message, in order, with a fresh {@code ReplicaStatus}. */
@@ -55,8 +59,18 @@ final class PeerProtocol {
         return changeMembersMethod;
     }
 
-    ServerServiceDefinition createService(Supplier<LocalReplica> replica) {
+    /** Takes a term as 8 bytes in big-endian order, and returns no bytes. */
+    MethodDescriptor<byte[], byte[]> getFenceTermMethod() {
+        return fenceTermMethod;
+    }
+
+    ServerServiceDefinition createService(
+            Supplier<LocalReplica> replica, LongFunction<CompletableFuture<?>> fenceTerm) {
         return ServerServiceDefinition.builder(serviceName)
+                .addMethod(
+                        fenceTermMethod,
+                        createHandler(term ->
+                                fenceTerm.apply(Longs.fromByteArray(term)).thenApply(_ -> EMPTY)))
                 .addMethod(
                         getStatusMethod,
                         ServerCalls.asyncBidiStreamingCall(replies -> new StatusResponder(replica, replies)))

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.replication.AppliedEntry;
@@ -170,9 +171,14 @@ public final class RaftLog implements ReplicatedLog {
 
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
-        var peerService = new PeerProtocol(options.groupName()).createService(this::getReplica);
+        var peerService = new PeerProtocol(options.groupName()).createService(this::getReplica, this::fenceTerm);
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.addService(peerService));
-        transport = new GuardedTransport(new GrpcFactory(parameters), voteFilter, directory, snapshots);
+        transport = new GuardedTransport(
+                new GrpcFactory(parameters),
+                voteFilter,
+                new ElectionDeadline(options.tuning().electionTimeout().multipliedBy(2), Ticker.systemTicker()),
+                directory,
+                snapshots);
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
 
         // A voter on an empty directory learns the membership from a leader, so it can never found a group.
@@ -320,6 +326,10 @@ public final class RaftLog implements ReplicatedLog {
             throw new LogUnavailableException("Log " + options.groupName() + " is not running");
         }
         return replica;
+    }
+
+    private CompletableFuture<?> fenceTerm(long term) {
+        return transport.fenceTerm(term);
     }
 
     private void catchUp() {

@@ -1,6 +1,7 @@
 package io.gridshed.replication.raft;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,12 +15,15 @@ import org.apache.ratis.protocol.RaftGroupId;
 final class ReplicaDirectory {
     private static final String INITIALIZED_FILE = "initialized";
     private static final String ACCEPT_DATA_LOSS_FILE = "accept-data-loss";
+    private static final String FENCED_TERM_FILE = "fenced-term";
+    private static final String FENCED_TERM_PREFIX = "format_version=1 fenced_term=";
 
     private final Path root;
     private final Path groupDirectory;
     private final Path segmentDirectory;
     private final String markerContent;
     private volatile boolean isInitialized;
+    private volatile long fencedTerm;
     private volatile Set<Path> syncedSegmentFiles = Set.of();
 
     ReplicaDirectory(Path directory, String groupName, String nodeId) throws IOException {
@@ -34,6 +38,7 @@ final class ReplicaDirectory {
         if (!actualContent.equals(markerContent)) {
             throw new IOException(marker + " has \"" + actualContent + "\", expected \"" + markerContent + "\"");
         }
+        fencedTerm = readFencedTerm(root.resolve(FENCED_TERM_FILE));
     }
 
     Path getRoot() {
@@ -52,13 +57,25 @@ final class ReplicaDirectory {
 
     void markInitialized() throws IOException {
         if (!isInitialized) {
-            writeMarker(INITIALIZED_FILE);
+            writeMarker(INITIALIZED_FILE, markerContent);
             isInitialized = true;
         }
     }
 
+    /** Returns the highest term whose appends the replica has promised to refuse, or 0. */
+    long getFencedTerm() {
+        return fencedTerm;
+    }
+
+    synchronized void fenceTerm(long term) throws IOException {
+        if (term > fencedTerm) {
+            writeMarker(FENCED_TERM_FILE, FENCED_TERM_PREFIX + term);
+            fencedTerm = term;
+        }
+    }
+
     void markDataLossAccepted() throws IOException {
-        writeMarker(ACCEPT_DATA_LOSS_FILE);
+        writeMarker(ACCEPT_DATA_LOSS_FILE, markerContent);
     }
 
     /** Returns whether an operator waived the restart rule, and removes the waiver so that it covers one start. */
@@ -92,8 +109,22 @@ final class ReplicaDirectory {
         syncedSegmentFiles = Set.of();
     }
 
-    private void writeMarker(String name) throws IOException {
-        Path temporary = Files.writeString(root.resolve(name + ".tmp"), markerContent + "\n");
+    private static long readFencedTerm(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return 0;
+        }
+        String content = Files.readString(file).strip();
+        Long term = content.startsWith(FENCED_TERM_PREFIX)
+                ? Longs.tryParse(content.substring(FENCED_TERM_PREFIX.length()))
+                : null;
+        if (term == null) {
+            throw new IOException(file + " has \"" + content + "\", expected \"" + FENCED_TERM_PREFIX + "NUMBER\"");
+        }
+        return term;
+    }
+
+    private void writeMarker(String name, String content) throws IOException {
+        Path temporary = Files.writeString(root.resolve(name + ".tmp"), content + "\n");
         DurableFiles.sync(temporary);
         Files.move(temporary, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(root);

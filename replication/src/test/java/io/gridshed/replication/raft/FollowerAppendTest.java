@@ -3,6 +3,7 @@ package io.gridshed.replication.raft;
 import static io.gridshed.replication.raft.TestGroup.awaitCondition;
 import static io.gridshed.replication.raft.TestGroup.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.replication.LogOptions;
 import java.io.IOException;
@@ -92,6 +93,39 @@ class FollowerAppendTest {
                 awaitCondition().until(() -> group.getLog(0).getStatus().appliedIndex() == 1);
             } finally {
                 channel.shutdownNow();
+            }
+        }
+    }
+
+    /** The test is a leader that was paused while a restarted voter fenced its term. */
+    @Test
+    void refusesFencedTermAlsoAfterRestart() throws IOException {
+        try (var group = new TestGroup(directory, 5, Long.MAX_VALUE);
+                var peers = new PeerClient(group.getOptions(2))) {
+            RaftLog.createGroup(group.getOptions(0));
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            group.start(0);
+            ManagedChannel channel = connect(group.getOptions(0));
+            try {
+                getResult(sendEntries(channel, TERM, 1, -1));
+                getResult(peers.fenceTerm(group.getPeer(0), TERM, TestGroup.TIMEOUT));
+                assertThatThrownBy(() -> getResult(sendEntries(channel, TERM, 2, -1)))
+                        .hasMessageContaining("fencedTerm=100");
+            } finally {
+                channel.shutdownNow();
+            }
+
+            group.stop(0);
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            group.start(0);
+            ManagedChannel newChannel = connect(group.getOptions(0));
+            try {
+                assertThatThrownBy(() -> getResult(sendEntries(newChannel, TERM, 2, -1)))
+                        .hasMessageContaining("fencedTerm=100");
+                assertThat(getResult(sendEntries(newChannel, TERM + 1, 2, -1)).getMatchIndex())
+                        .isEqualTo(1);
+            } finally {
+                newChannel.shutdownNow();
             }
         }
     }

@@ -3,13 +3,18 @@ package io.gridshed.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.proto.ReplicaStatus;
 import io.gridshed.replication.raft.RestartRule.Bounds;
 import io.gridshed.replication.raft.RestartRule.Decision;
+import io.gridshed.replication.raft.RestartRule.Fence;
 import io.gridshed.replication.raft.RestartRule.Wait;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -39,9 +44,53 @@ class RestartRuleTest {
         assertThat(evaluate(self, second, third, createEmptyStatus("d"))).isInstanceOf(Wait.class);
         assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5).setLeaderId("e")))
                 .isInstanceOf(Wait.class);
-        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5))).isInstanceOf(Bounds.class);
-        assertThat(RestartRule.evaluate("a", indexById(self, second, third, createStatus("d", "abcde", 5)), false))
+        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5).setLeaderId("d")))
+                .isInstanceOf(Bounds.class);
+        assertThat(RestartRule.evaluate(
+                        "a",
+                        indexById(
+                                self,
+                                second,
+                                third,
+                                createStatus("d", "abcde", 5).setLeaderId("d")),
+                        false,
+                        0))
                 .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void needsFenceOnThreePeersOfFiveIfNoLeaderReplies() {
+        var self = createStatus("a", "abcde", 5);
+        var second = createStatus("b", "abcde", 5).setFencedTerm(2);
+        var third = createStatus("c", "abcde", 5).setFencedTerm(1);
+        var fourth = createStatus("d", "abcde", 5);
+        assertThat(evaluate(self, second, third, fourth)).isEqualTo(new Fence(2, List.of("c", "d")));
+
+        third.setFencedTerm(2);
+        fourth.setFencedTerm(2).setTerm(3);
+        assertThat(RestartRule.evaluate("a", indexById(self, second, third, fourth), true, 2))
+                .isEqualTo(new Bounds(3, TermIndex.valueOf(2, 5)));
+    }
+
+    @Test
+    void candidateCountsNoVoteAfterItsElectionTimeout() throws IOException {
+        var nowNanos = new AtomicLong();
+        var deadline = new ElectionDeadline(Duration.ofNanos(10), new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos.get();
+            }
+        });
+        deadline.recordRequest(3);
+        nowNanos.set(10);
+        deadline.recordRequest(3);
+        deadline.checkReply(3);
+
+        nowNanos.set(11);
+        assertThatThrownBy(() -> deadline.checkReply(3)).hasMessageContaining("term=3");
+        deadline.recordRequest(4);
+        deadline.checkReply(4);
+        assertThatThrownBy(() -> deadline.checkReply(3)).hasMessageContaining("term=3");
     }
 
     @Test
@@ -99,7 +148,7 @@ class RestartRuleTest {
     }
 
     private static Decision evaluate(ReplicaStatus.Builder... statuses) {
-        return RestartRule.evaluate("a", indexById(statuses), true);
+        return RestartRule.evaluate("a", indexById(statuses), true, 0);
     }
 
     private static Map<String, ReplicaStatus> indexById(ReplicaStatus.Builder... statuses) {

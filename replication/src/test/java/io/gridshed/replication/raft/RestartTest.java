@@ -86,6 +86,30 @@ class RestartTest {
     }
 
     @Test
+    void fourOfFiveVotersFenceTermOfSilentLeaderAndRecover() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 5)) {
+            group.append(0, "a");
+            int leader = group.awaitLeader();
+            long leaderTerm = group.getLog(leader).getStatus().term();
+            int[] others = IntStream.range(0, 5).filter(node -> node != leader).toArray();
+            group.stop(0, 1, 2, 3, 4);
+            group.start(others);
+
+            assertThat(group.read(others[0])).containsExactly("a");
+            try (var peers = new PeerClient(group.getOptions(leader))) {
+                assertThat(IntStream.of(others)
+                                .mapToLong(node -> TestGroup.getResult(peers.getStatus(group.getPeer(node)))
+                                        .getFencedTerm())
+                                .filter(fencedTerm -> fencedTerm >= leaderTerm)
+                                .count())
+                        .isGreaterThanOrEqualTo(3);
+            }
+            group.start(leader);
+            assertThat(group.read(leader)).containsExactly("a");
+        }
+    }
+
+    @Test
     void servesWithoutLostVoterOnceOperatorAcceptsDataLoss() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
             group.append(0, "a");

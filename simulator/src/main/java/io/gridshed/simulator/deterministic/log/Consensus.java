@@ -28,7 +28,7 @@ final class Consensus {
     static final long ELECTION_TIMEOUT_MICROS = 800 * EventQueue.MILLISECOND;
     private static final int MAX_APPEND_COUNT = 32;
 
-    private record Ballot(long term, boolean isPreVote, Set<String> voterIds) {}
+    private record Ballot(long term, boolean isPreVote, long deadlineMicros, Set<String> voterIds) {}
 
     /** @param snapshot sent if the leader no longer has the entries that precede {@code entries} */
     private record Append(
@@ -137,7 +137,8 @@ final class Consensus {
         if (!passesVoteFilter(request)) {
             return;
         }
-        var started = new Ballot(term, isPreVote, new HashSet<>(List.of(nodeId)));
+        var started = new Ballot(
+                term, isPreVote, process.getTrueMicros() + 2 * ELECTION_TIMEOUT_MICROS, new HashSet<>(List.of(nodeId)));
         ballot = started;
         forEachPeer(peer -> process.sendMessage(peer.process, () -> {
             boolean isGranted = peer.decideVote(nodeId, request);
@@ -167,7 +168,7 @@ final class Consensus {
     @SuppressWarnings("ReferenceEquality") // Two ballots of one term are different attempts.
     private void countVote(Ballot answered, String voterId, boolean isGranted, long voterTerm) {
         observeTerm(voterTerm);
-        if (answered != ballot || !isGranted) {
+        if (answered != ballot || !isGranted || process.getTrueMicros() > answered.deadlineMicros()) {
             return;
         }
         answered.voterIds().add(voterId);
@@ -304,7 +305,7 @@ final class Consensus {
     }
 
     private boolean passesLeaderFilter(long leaderTerm) {
-        if (!voteFilter.isOpen()) {
+        if (!voteFilter.isOpen() || leaderTerm <= disk.fencedTerm) {
             return false;
         }
         try {

@@ -17,6 +17,10 @@ final class ReplicaDisk {
     String votedFor;
 
     long commitIndex;
+
+    /** The replica refuses appends up to this term. */
+    long fencedTerm;
+
     /** False from the loss of the disk until the replica has caught up. */
     boolean isInitialized = true;
 
@@ -29,6 +33,7 @@ final class ReplicaDisk {
         copy.term = term;
         copy.votedFor = votedFor;
         copy.commitIndex = commitIndex;
+        copy.fencedTerm = fencedTerm;
         copy.isInitialized = isInitialized;
         copy.snapshot = snapshot;
         copy.entries.addAll(entries);

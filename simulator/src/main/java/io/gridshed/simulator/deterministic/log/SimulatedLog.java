@@ -60,6 +60,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private final List<BarrierWait> barrierWaits = new ArrayList<>();
     private TermIndex applied = TermIndex.valueOf(0, 0);
     private long capturedIndex;
+    private long fenceTerm;
     private boolean hasBounds;
     private boolean isApplyScheduled;
     private boolean isLeadershipReported;
@@ -151,7 +152,10 @@ public final class SimulatedLog implements ReplicatedLog {
         Map<String, ReplicaStatus> statuses = new TreeMap<>(Map.of(nodeId, describeReplica()));
         askPeers(SimulatedLog::describeReplica, status -> statuses.put(status.getNodeId(), status));
         process.scheduleTask(STATUS_TIMEOUT_MICROS, () -> {
-            if (RestartRule.evaluate(nodeId, statuses, haveOldElectionsEnded) instanceof RestartRule.Bounds bounds) {
+            RestartRule.Decision decision = RestartRule.evaluate(nodeId, statuses, haveOldElectionsEnded, fenceTerm);
+            if (decision instanceof RestartRule.Fence fence) {
+                requestFence(fence);
+            } else if (decision instanceof RestartRule.Bounds bounds) {
 
                 consensus.voteFilter.updateBounds(bounds);
                 if (!hasBounds) {
@@ -161,6 +165,16 @@ public final class SimulatedLog implements ReplicatedLog {
             }
             applyRestartRule();
         });
+    }
+
+    private void requestFence(RestartRule.Fence fence) {
+        fenceTerm = fence.term();
+        for (SimulatedLog peer : group.getReplicas()) {
+            if (fence.nodeIds().contains(peer.nodeId)) {
+                process.sendMessage(
+                        peer.process, () -> peer.disk.fencedTerm = Math.max(peer.disk.fencedTerm, fence.term()));
+            }
+        }
     }
 
     private void catchUp() {
@@ -187,6 +201,7 @@ public final class SimulatedLog implements ReplicatedLog {
                 .setLastEntryTerm(disk.getLastEntry().getTerm())
                 .setLastEntryIndex(disk.getLastIndex())
                 .setIsInitialized(disk.isInitialized)
+                .setFencedTerm(disk.fencedTerm)
                 .setIsReady(readiness.isDone())
                 .setLeaderId(Strings.nullToEmpty(consensus.getLeaderId()))
                 .addVoterSets(group.members)
