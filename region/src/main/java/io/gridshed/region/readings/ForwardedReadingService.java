@@ -15,12 +15,12 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletionException;
 
 /** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */
-final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
+public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
     private final ControlPlane control;
     private final ReadingSink sink;
 
     /** @param sink routes by owner, since the device may have come to this region from yet another one */
-    ForwardedReadingService(ControlPlane control, ReadingSink sink) {
+    public ForwardedReadingService(ControlPlane control, ReadingSink sink) {
         this.control = control;
         this.sink = sink;
     }

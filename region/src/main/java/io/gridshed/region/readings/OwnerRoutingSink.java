@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * interval, to the outbox for that region. No reading goes to both, so only one region can count it. Both are in this
  * region's readings log, so an acknowledgement never waits for another region.
  */
-final class OwnerRoutingSink implements ReadingSink {
+public final class OwnerRoutingSink implements ReadingSink {
     /** About 350,000 moved devices with a full buffer each. */
     static final long DEFAULT_OUTBOX_CAPACITY_BYTES = 256L << 20;
 
@@ -37,7 +37,7 @@ final class OwnerRoutingSink implements ReadingSink {
     private final ReadingOutbox outbox;
     private final long outboxCapacityBytes;
 
-    OwnerRoutingSink(
+    public OwnerRoutingSink(
             ReadingSink localSink,
             DeviceRegistry registry,
             ReplicatedLog log,

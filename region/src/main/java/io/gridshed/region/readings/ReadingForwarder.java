@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * readings are durable at the destination. A failover or a lost reply repeats a delivery, which is harmless: only the
  * first value of a device and interval counts. Not thread-safe.
  */
-final class ReadingForwarder {
+public final class ReadingForwarder {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingForwarder.class);
 
     private final String destinationRegion;
@@ -35,7 +35,7 @@ final class ReadingForwarder {
     private boolean hasReportedFailure;
 
     /** @param destination makes a blocking call to the region, and throws if it fails */
-    ReadingForwarder(
+    public ReadingForwarder(
             String destinationRegion,
             Function<ForwardedReadings, ForwardingReply> destination,
             ControlPlane control,
@@ -51,7 +51,7 @@ final class ReadingForwarder {
     }
 
     /** Blocks until the outbox has nothing for the destination, or until a step fails. Call this regularly. */
-    void deliverOutbox() {
+    public void deliverOutbox() {
         try {
             while (log.getStatus().isLeader()) {
                 List<OutboxBatch> batches = outbox.peekBatches(destinationRegion, ReadingBatch.MAX_BYTES);

@@ -152,7 +152,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return changes.getLastChangeIndex(startMillis, endMillis);
     }
 
-    ReadingOutbox getOutbox() {
+    public ReadingOutbox getOutbox() {
         return outbox;
     }
 

@@ -3,7 +3,6 @@ package io.gridshed.simulator.deterministic;
 import io.gridshed.api.gateway.proto.Digest;
 import io.gridshed.api.region.proto.ClockReading;
 import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.region.control.ControlLog;
 import io.gridshed.region.control.ControlStateMachine;
@@ -13,20 +12,13 @@ import io.gridshed.region.control.RegionControlRpcService;
 import io.gridshed.region.control.StatusReader;
 import io.gridshed.region.gateway.digest.Digests;
 import io.gridshed.region.gateway.shard.GatewayDependencies;
-import io.gridshed.region.readings.LogReadingSink;
-import io.gridshed.region.readings.ReadingSettings;
-import io.gridshed.region.readings.ReadingValidator;
-import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.log.LogGroup;
-import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +32,7 @@ final class CellProgram implements NodeProgram {
 
     final RegionStateMachine state = new RegionStateMachine();
     final ControlLog control;
-    final ReadingsStateMachine readings;
+    final ReadingsDriver readings;
     final LocalOperations localOperations;
     final RpcEndpoint endpoint;
     final GatewayDriver gateway;
@@ -69,19 +61,19 @@ final class CellProgram implements NodeProgram {
         clock = new RegionClock(host, context.parameters().cellNodeCount(), /* isVoter= */ true);
         control = new ControlLog(log, state, clock, observations, host);
 
-        var grid = new ReadingGrid(SimulationParameters.READING_INTERVAL_SECONDS);
-        readings = new ReadingsStateMachine(
-                grid, new MemoryReadingStore(context.observer()), new NoResults(), (_, _) -> false);
-        ReplicatedLog readingsLog = readingsGroup.startReplica(process, readings);
-        var validator = new ReadingValidator(
-                grid, ReadingSettings.DEFAULT, state.getRegistry()::getRatedWatts, control::getRegionTimeMillis);
-        var sink = new LogReadingSink(readingsLog, validator, host, new SimpleMeterRegistry());
-        readiness = CompletableFuture.allOf(log.awaitReady(), readingsLog.awaitReady());
+        readings = new ReadingsDriver(context.observer(), process, readingsGroup, control, cluster);
+        readiness = CompletableFuture.allOf(log.awaitReady(), readings.log.awaitReady());
 
         gateway = new GatewayDriver(
                 process,
                 new GatewayDependencies(
-                        control, observations, sink, host, host.getSite(), cluster.getNodeLists(), this::publishDigest),
+                        control,
+                        observations,
+                        readings.sink,
+                        host,
+                        host.getSite(),
+                        cluster.getNodeLists(),
+                        this::publishDigest),
                 homeNetwork);
         var rounds = new RoundDriver(context.parameters(), process, control, observations);
         var statusReader = new StatusReader(host.getId(), control, observations);
@@ -91,7 +83,7 @@ final class CellProgram implements NodeProgram {
         process.repeatTask(this::sampleClocks);
         process.repeatTask(() -> {
             control.runMaintenance();
-            sink.startCommitInterval();
+
             gateway.runWorkers();
             rounds.startDueRound();
             return MAINTENANCE_INTERVAL_MICROS;
@@ -141,7 +133,6 @@ final class CellProgram implements NodeProgram {
     private void applyClockSamples(List<RegionClock.Sample> samples) {
         RegionClock.Verdict verdict = clock.applySamples(samples, state.getLoggedTimeMillis());
         if (verdict == RegionClock.Verdict.SKEWED) {
-            context.observer().countCase(Coverage.CLOCK_DISAGREED_WITH_CELL);
             var _ = log.transferLeadership();
         }
         if (verdict == RegionClock.Verdict.SKEWED || verdict == RegionClock.Verdict.INITIALIZED) {
@@ -161,21 +152,5 @@ final class CellProgram implements NodeProgram {
                 action.accept(peer);
             }
         }
-    }
-
-    /** The simulation publishes no results, so the readings log has no entries for this state machine. */
-    private static final class NoResults implements StateMachine {
-        @Override
-        public byte[] apply(long index, byte[] entry) {
-            throw new IllegalStateException("The readings log has a results entry at index=" + index);
-        }
-
-        @Override
-        public Snapshot captureSnapshot() {
-            return _ -> {};
-        }
-
-        @Override
-        public void restoreSnapshot(Path directory) {}
     }
 }

@@ -80,6 +80,9 @@ record ConvergenceChecker(
                 .read(center -> center.getCells().getCell(region).getLocalActionSequence());
         return describeUnless(nodes.stream().allMatch(node -> node.control.isClockValid()), "has an invalid clock")
                 .or(() -> describeUnless(mergedSequence == state.getLastAuditSequence(), "has unmerged local actions"))
+                .or(() -> describeUnless(
+                        nodes.getFirst().readings.stateMachine.getOutbox().getSizeBytes() == 0,
+                        "has readings to forward"))
                 .or(() -> describeUnless(!state.isWorkDue(nowMillis), "has not committed a renewal or an event's end"))
                 .or(() -> describeUnless(
                         state.getEvents().stream()

@@ -17,7 +17,6 @@ import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalInt;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Adds the cells' committed rounds and stored readings to the history, at the end of a run. */
@@ -28,11 +27,13 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
 
     /** The readings that one node of a region has stored. */
     private record StoredReadings(DeviceRegistry registry, ReadingBlock block) {
-        OptionalInt findWattHours(String deviceId, int intervalOffset) {
+        boolean hasReading(String deviceId, int intervalOffset) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
-            return deviceIndex == DeviceIdTable.NOT_FOUND || block.getFlags(deviceIndex, intervalOffset) == 0
-                    ? OptionalInt.empty()
-                    : OptionalInt.of(block.getEnergyWattHours(deviceIndex, intervalOffset));
+            return deviceIndex != DeviceIdTable.NOT_FOUND && block.getFlags(deviceIndex, intervalOffset) != 0;
+        }
+
+        int getWattHours(String deviceId, int intervalOffset) {
+            return block.getEnergyWattHours(registry.findDeviceIndex(deviceId), intervalOffset);
         }
     }
 
@@ -62,7 +63,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
 
     /**
      * Records each interval as a result version with a row per device, which is the form that the checker of P7 reads.
-     * That checker lets a moved device lack readings, so their loss is reported here.
+     * That checker lets a moved device lack readings, so this also checks that the owner has each.
      */
     void recordReadings() {
         long startMillis = EventQueue.START_MICROS / 1000;
@@ -75,27 +76,34 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
             String versionId = ALL_READINGS + "-" + offset;
             recordManifest(versionId, intervalStartMillis);
             for (SimulatedHome home : homes) {
-                OptionalInt wattHours = findWattHours(stores, home.deviceId, offset);
+                int intervalOffset = offset;
+                List<StoredReadings> holders = stores.stream()
+                        .filter(store -> store.hasReading(home.deviceId, intervalOffset))
+                        .toList();
+                long wattHours = holders.stream()
+                        .mapToLong(store -> store.getWattHours(home.deviceId, intervalOffset))
+                        .sum();
                 context.history()
                         .appendRecord(
                                 HistoryFile.RESULT_ROWS,
                                 new ResultRowRecord(
-                                        versionId,
-                                        ALL_READINGS,
-                                        1,
-                                        home.deviceId,
-                                        null,
-                                        (long) wattHours.orElse(0),
-                                        wattHours.isPresent() ? 1 : 0));
-                if (wattHours.isEmpty()
-                        && home.getAcknowledgedReadings().stream()
-                                .anyMatch(reading -> reading.intervalStartMillis() == intervalStartMillis)) {
-                    context.observer()
-                            .reportViolation(
-                                    "No region has the acknowledged reading of device_id=%s at interval_start_ms=%d"
-                                            .formatted(home.deviceId, intervalStartMillis));
-                }
+                                        versionId, ALL_READINGS, 1, home.deviceId, null, wattHours, holders.size()));
+                checkOwnerHasReading(home, intervalStartMillis, holders);
             }
+        }
+    }
+
+    private void checkOwnerHasReading(SimulatedHome home, long startMillis, List<StoredReadings> holders) {
+        boolean isAcknowledged = home.getAcknowledgedReadings().stream()
+                .anyMatch(reading -> reading.intervalStartMillis() == startMillis);
+        boolean isAtOwner = holders.stream()
+                .map(StoredReadings::registry)
+                .anyMatch(registry -> registry.isOwnedAt(registry.findDeviceIndex(home.deviceId), startMillis));
+        if (isAcknowledged && !isAtOwner) {
+            context.observer()
+                    .reportViolation(
+                            "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"
+                                    .formatted(home.deviceId, startMillis, holders.size()));
         }
     }
 
@@ -104,14 +112,8 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         DeviceRegistry registry = node.state.getRegistry();
         return new StoredReadings(
                 registry,
-                node.readings.read(
+                node.readings.stateMachine.read(
                         new ReadingQuery(Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)));
-    }
-
-    private static OptionalInt findWattHours(List<StoredReadings> stores, String deviceId, int intervalOffset) {
-        return stores.stream()
-                .flatMapToInt(store -> store.findWattHours(deviceId, intervalOffset).stream())
-                .findFirst();
     }
 
     private void recordManifest(String versionId, long startMillis) {

@@ -167,6 +167,12 @@ abstract class HomeHardware implements DevicePlatform {
         readings.clear();
     }
 
+    @Override
+    public final void discardReadings(long firstIntervalStartMillis, int readingCount) {
+        context.observer().reportViolation("device_id=" + deviceId + " was told to discard valid readings");
+        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+    }
+
     private void advanceMeter(long timeMillis) {
         checkState(timeMillis >= meteredMillis, "timeMillis=%s is before meteredMillis=%s", timeMillis, meteredMillis);
         energyMillijoules += (timeMillis - meteredMillis) * readPowerWatts(timeMillis);
