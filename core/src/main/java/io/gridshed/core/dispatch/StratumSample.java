@@ -6,8 +6,14 @@ import io.gridshed.protocol.message.DeviceType;
 
 /** The state of both arms of one stratum at one instant, collected device by device. */
 final class StratumSample {
-    /** A command that is still unconfirmed after this long is taken as lost, until the device says otherwise. */
+    /** An unconfirmed command to a device that has stopped reporting is taken as lost after this long. */
     private static final long IN_FLIGHT_TIMEOUT_MILLIS = 15_000;
+
+    /**
+     * The same for a device that still reports. Its command is only delayed, and replacing it would overshoot when the
+     * backlog clears.
+     */
+    private static final long REPORTING_IN_FLIGHT_TIMEOUT_MILLIS = 300_000;
 
     /** A device may begin this long after a change takes effect, because its bound on region time is conservative. */
     private static final long START_TOLERANCE_MILLIS = 3000;
@@ -96,7 +102,8 @@ final class StratumSample {
                 addSilentCurtailedDevice(deviceIndex, ageMillis);
             }
         } else if (reports.observations().getConfirmedIndex(deviceIndex) < change.logIndex()) {
-            pendingAdditionCount += ageMillis < IN_FLIGHT_TIMEOUT_MILLIS ? 1 : 0;
+            pendingAdditionCount +=
+                    ageMillis < (isRecent ? REPORTING_IN_FLIGHT_TIMEOUT_MILLIS : IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
         } else if (PowerMeasurement.getTimeMillis(measurement) < effectiveMillis + START_TOLERANCE_MILLIS) {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
         } else if (isRecent) {
@@ -117,7 +124,9 @@ final class StratumSample {
             }
         } else if (isRecent) {
             deviatingPower.addValue(readPowerWatts(measurement));
-            pendingReleaseCount += ageMillis < IN_FLIGHT_TIMEOUT_MILLIS ? 1 : 0;
+            boolean isConfirmed = reports.observations().getConfirmedIndex(deviceIndex) >= change.logIndex();
+            pendingReleaseCount +=
+                    ageMillis < (isConfirmed ? IN_FLIGHT_TIMEOUT_MILLIS : REPORTING_IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
         } else {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
         }

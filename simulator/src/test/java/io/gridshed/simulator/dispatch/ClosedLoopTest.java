@@ -40,7 +40,8 @@ class ClosedLoopTest {
 
         assertThat(run.minuteErrors()).hasSize(19).allMatch(error -> Math.abs(error) < 0.02);
         assertThat(run.largestRestoreStep()).isBetween(0.01, 0.25);
-        assertThat(run.loop().streamDevices()).allMatch(device -> device.startCount <= 3 && !device.isCurtailed);
+        assertThat(run.deviceCountsByStartCount().keySet()).allMatch(startCount -> startCount <= 3);
+        assertThat(run.curtailedCount()).isZero();
     }
 
     @Test
@@ -56,7 +57,7 @@ class ClosedLoopTest {
         // One standard error of a minute is about 4% at this size.
         assertThat(Stats.meanOf(run.minuteErrors())).isBetween(-0.08, 0.08);
         assertThat(run.reportScores()).allMatch(score -> Math.abs(score) < 4).anyMatch(score -> Math.abs(score) > 0.5);
-        assertThat(run.loop().streamDevices()).noneMatch(device -> device.appliance.hasViolatedComfort());
+        assertThat(run.comfortViolationCount()).isZero();
     }
 
     @ParameterizedTest
@@ -82,6 +83,28 @@ class ClosedLoopTest {
         assertThat(selectedCount).isCloseTo(4.5e6 / 320, withinPercentage(5));
         assertThat(selectedCount).isCloseTo(SupplyCurve.countDevicesNeeded(quote, 4.5e6), withinPercentage(2));
         assertThat(peak.getSample(40).truth().shedWatts()).isCloseTo(4.5e6, withinPercentage(8));
+    }
+
+    @Test
+    void waitsForDelayedCommandsToDevicesThatStillReport() {
+        loop.runUntil(30);
+        region.isDeliveryStalled = true;
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 30, 1230));
+        loop.runUntil(130);
+        region.isDeliveryStalled = false;
+        loop.runUntil(301);
+        assertThat(loop.getTrueShedWatts(160, 180)).isCloseTo(TARGET_WATTS, withinPercentage(10));
+
+        region.isDeliveryStalled = true;
+        loop.amendTarget("E1", 0.7 * TARGET_WATTS);
+        loop.runUntil(400);
+        region.isDeliveryStalled = false;
+        loop.runUntil(451);
+        assertThat(loop.getTrueShedWatts(420, 450)).isCloseTo(0.7 * TARGET_WATTS, withinPercentage(10));
+        assertThat(loop.streamDevices()
+                        .filter(device -> device.startCount > 0 && !device.isCurtailed)
+                        .count())
+                .isLessThan(region.getEvent("E1").rounds().getFirst().assignedCount() / 2);
     }
 
     @Test

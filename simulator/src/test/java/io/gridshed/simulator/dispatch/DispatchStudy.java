@@ -69,17 +69,11 @@ final class DispatchStudy {
                     seed,
                     formatPercents(run.minuteErrors()),
                     100 * run.largestRestoreStep(),
-                    run.loop()
-                            .streamDevices()
-                            .filter(device -> device.appliance.hasViolatedComfort())
-                            .count(),
-                    run.loop()
-                            .streamDevices()
-                            .collect(Collectors.groupingBy(
-                                    device -> device.startCount, TreeMap::new, Collectors.counting())));
+                    run.comfortViolationCount(),
+                    run.deviceCountsByStartCount());
         }
         System.out.printf(
-                "minutes %d: within 2%% %.1f%%, within 5%% %.1f%%, p95 %.2f%%, bias %.2f%%; reports: p95 %.2f%%, bias %.2f%%, coverage %.1f%%%n",
+                "minutes %d: within 2%% %.1f%%, within 5%% %.1f%%, p95 %.2f%%, bias %.2f%%; reports: p95 %.2f%%, bias %.2f%% +- %.2f, coverage %.1f%%%n",
                 minuteErrors.size(),
                 getPercentWithin(minuteErrors, 0.02),
                 getPercentWithin(minuteErrors, 0.05),
@@ -87,6 +81,10 @@ final class DispatchStudy {
                 100 * Stats.meanOf(minuteErrors),
                 getP95Percent(reportErrors),
                 100 * Stats.meanOf(reportErrors),
+                100
+                        * Stats.of(runs.stream().mapToDouble(run -> Stats.meanOf(run.reportErrors())))
+                                .populationStandardDeviation()
+                        / Math.sqrt(seedCount - 1),
                 getPercentWithin(reportScores, 1.96));
     }
 

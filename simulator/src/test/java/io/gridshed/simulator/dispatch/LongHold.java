@@ -3,6 +3,8 @@ package io.gridshed.simulator.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The outcome of the timeline of scenarios/long-hold.yaml. Errors are signed shares of the target, and leave out the
@@ -12,13 +14,16 @@ import java.util.Map;
  * @param reportErrors reported against true shed, by round
  * @param reportScores the same differences, in reported standard errors
  * @param largestRestoreStep the largest change of true shed in one appliance minute after the end
+ * @param curtailedCount the devices still curtailed at the end of the run
  */
 record LongHold(
-        ClosedLoop loop,
         List<Double> minuteErrors,
         List<Double> reportErrors,
         List<Double> reportScores,
-        double largestRestoreStep) {
+        double largestRestoreStep,
+        long curtailedCount,
+        long comfortViolationCount,
+        Map<Integer, Long> deviceCountsByStartCount) {
     static final String EVENT_ID = "E1";
 
     private static final int START_SECONDS = 120;
@@ -107,10 +112,16 @@ record LongHold(
                     largestStepWatts, Math.abs(loop.getSample(seconds).truth().shedWatts() - previousWatts));
         }
         return new LongHold(
-                loop,
                 minuteErrors,
                 reportErrors,
                 reportScores,
-                largestStepWatts / (PHASES.getLast().wattsPerDevice() * deviceCount));
+                largestStepWatts / (PHASES.getLast().wattsPerDevice() * deviceCount),
+                loop.streamDevices().filter(device -> device.isCurtailed).count(),
+                loop.streamDevices()
+                        .filter(device -> device.appliance.hasViolatedComfort())
+                        .count(),
+                loop.streamDevices()
+                        .collect(Collectors.groupingBy(
+                                device -> device.startCount, TreeMap::new, Collectors.counting())));
     }
 }

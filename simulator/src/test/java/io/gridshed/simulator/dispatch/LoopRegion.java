@@ -50,6 +50,9 @@ final class LoopRegion {
     RoundPlanner planner;
     Feedback feedback = Feedback.CONTROL_GROUP;
 
+    /** While set, devices report and receive no command, as behind an overloaded gateway. */
+    boolean isDeliveryStalled;
+
     private final LoopFleet fleet;
     private final DispatchSettings settings;
     private final int firstDeviceNumber;
@@ -191,7 +194,7 @@ final class LoopRegion {
             setOptOut(deviceIndex, true);
             device.advanceTo(nowMillis);
         }
-        if (state.getShadows().getIndex(deviceIndex) > device.appliedIndex) {
+        if (!isDeliveryStalled && state.getShadows().getIndex(deviceIndex) > device.appliedIndex) {
             device.applyState(state.getShadows().getDesiredState(deviceIndex), nowMillis);
         }
         long horizonMillis = nowMillis + KEEPALIVE_SECONDS * 1000L;
