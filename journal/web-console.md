@@ -47,6 +47,7 @@ console polls every 2 s. With 5M devices enrolled and 157,332 commanded, an even
 | The first round measures 0 MW, so every event would have begun with a red alarm. | The table of rounds | **Ramping up** for 60 s, unless capacity is short |
 | A green "acknowledged" notice stayed below a red banner. | A screenshot | A success expires after 15 s |
 | An exemption of 40,000 devices took 25 lines of the audit log, and the dialog that removes it did not say what it covered. | Screenshots at 5M | Long details fold; the dialog names the devices |
+| The shortcut was an `accesskey`, which did not react to the test's key press, and is inert behind a modal dialog. | The Chromium test | A key handler |
 | In an 800-pixel window the hard end was scrolled out of the confirmation. | A screenshot | The times wrap |
 
 ## Homes in a confirmation

@@ -4,6 +4,7 @@ import { ApiClient } from "./core/api.js";
 import { Context } from "./core/context.js";
 import { html, patchChildren } from "./core/dom.js";
 import { parseAddress } from "./core/navigation.js";
+import { openCancelAllDialog } from "./dialogs/cancel-events.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createDevicePage } from "./pages/device.js";
 import { createEventPage } from "./pages/event.js";
@@ -108,6 +109,12 @@ function startConsole(api, session) {
     scrollTo(0, 0);
   }
 
+  addEventListener("keydown", (event) => {
+    if (event.altKey && event.key.toLowerCase() === "s" && !event.repeat && context.hasRole("dispatcher")) {
+      event.preventDefault();
+      openCancelAllDialog(context);
+    }
+  });
   addEventListener("hashchange", openPage);
   document.addEventListener("visibilitychange", runTick);
   setInterval(runTick, TICK_INTERVAL_MILLIS);

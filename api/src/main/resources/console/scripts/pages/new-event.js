@@ -149,11 +149,6 @@ function renderPreview(context, preview) {
       ["Region", (quote) => html.strong(quote.region)],
       ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],
       ["Capacity (MW)", (quote) => formatQuantity(quote.capacity_mw, scale), "number"],
-      [
-        "Lowest hour (MW)",
-        (quote) => formatQuantity(Math.min(quote.capacity_mw, ...quote.hourly_capacity_mw), scale),
-        "number",
-      ],
       ["Candidates", (quote) => formatNumber(quote.candidate_count), "number"],
       ["Devices", (quote) => formatNumber(quote.device_count), "number"],
       ["Homes", (quote) => formatEstimate(quote.home_count, 3), "number"],

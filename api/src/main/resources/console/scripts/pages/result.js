@@ -18,7 +18,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import { renderDeviceSearch, renderField } from "../views/forms.js";
-import { createVersionColumns, formatMargin } from "../views/result-columns.js";
+import { createVersionColumns, formatInterval } from "../views/result-columns.js";
 import { ResultDifferences } from "../views/result-differences.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -101,7 +101,7 @@ function renderVersion(context, { event: { manifest }, regions }, versionCount) 
         [
           "Verified shed",
           `${formatKilowattHours(totals.shed_wh)} kWh`,
-          totals.standard_error_wh > 0 && `± ${formatMargin(totals)} (95%)`,
+          totals.standard_error_wh > 0 && `${formatInterval(totals)} (95%)`,
         ],
         ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"],
         ["Devices", formatNumber(totals.treated_count), "selected by any round"],

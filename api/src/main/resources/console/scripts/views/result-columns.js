@@ -22,7 +22,7 @@ export function createVersionColumns(context) {
       ],
     ],
     ["Shed (kWh)", ({ manifest }) => formatKilowattHours(manifest.totals.shed_wh), "number"],
-    ["± 95% (kWh)", ({ manifest }) => formatMargin(manifest.totals), "number"],
+    ["95% interval (kWh)", ({ manifest }) => formatInterval(manifest.totals), "number"],
     ["Devices", ({ manifest }) => formatNumber(manifest.totals.treated_count), "number"],
     ["Published", ({ manifest }) => context.timeZone.formatDateTime(manifest.published_at)],
     ["Hash", ({ hash }) => renderHash(hash)],
@@ -34,6 +34,8 @@ export function createVersionColumns(context) {
  *
  * @param {Api.ResultTotals} totals
  */
-export function formatMargin(totals) {
-  return totals.standard_error_wh > 0 ? formatKilowattHours(totals.shed_high_wh - totals.shed_wh) : UNKNOWN;
+export function formatInterval(totals) {
+  return totals.standard_error_wh > 0
+    ? `${formatKilowattHours(totals.shed_low_wh)} to ${formatKilowattHours(totals.shed_high_wh)}`
+    : UNKNOWN;
 }

@@ -75,7 +75,12 @@ export function renderShell(context, pageName, signOut) {
         renderButton("Sign out", signOut, "small"),
         context.hasRole("dispatcher") &&
           html.button(
-            { type: "button", class: "danger", accesskey: "s", onclick: () => openCancelAllDialog(context) },
+            {
+              type: "button",
+              class: "danger",
+              "aria-keyshortcuts": "Alt+S",
+              onclick: () => openCancelAllDialog(context),
+            },
             "Stop all…",
           ),
       ),
