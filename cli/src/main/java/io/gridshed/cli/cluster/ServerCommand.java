@@ -1,5 +1,6 @@
 package io.gridshed.cli.cluster;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.api.cluster.NodeProcesses;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.node.FatalErrors;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,9 @@ import picocli.CommandLine.Option;
 /** The {@code server} command. */
 @Command(name = "server", description = "Run one node in the foreground.")
 public final class ServerCommand implements Callable<Integer> {
+    /** Ratis waits for its event loops to be idle, which took up to 20 s while peers kept sending. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.yaml.")
     private Path configFile;
 
@@ -46,10 +51,16 @@ public final class ServerCommand implements Callable<Integer> {
         return ExitStatus.SUCCESS;
     }
 
+    /** Stopping early is safe: everything acknowledged is on disk, and every start recovers as after a crash. */
     private static void stopNode(AutoCloseable node, Logger logger) {
+        Uninterruptibles.joinUninterruptibly(
+                Thread.ofPlatform().name("close").start(() -> closeNode(node, logger)), CLOSE_TIMEOUT);
+        logger.info("Stopped");
+    }
+
+    private static void closeNode(AutoCloseable node, Logger logger) {
         try {
             node.close();
-            logger.info("Stopped");
         } catch (Exception e) {
             logger.warn("The node did not stop cleanly", e);
         }
