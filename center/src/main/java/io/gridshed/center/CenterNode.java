@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.log.LogRoutes;
+import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.node.NodeMetrics;
@@ -88,7 +89,9 @@ public final class CenterNode implements AutoCloseable {
                         context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
-        routes.addAll(new LogRoutes(context, logs).createRoutes());
+        routes.addAll(new LogRoutes(context, logs, services.audit()::recordAction).createRoutes());
+        closer.register(
+                OfflineActions.startRecorder(context.dataDirectory(), services.audit()::recordAction)::interrupt);
         NodeMetrics.registerMetrics(context, logs);
         closer.register(HttpServer.start(context, logs, services.tokens()::isTokenRevoked, routes)::close);
     }

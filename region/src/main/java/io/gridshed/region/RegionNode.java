@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.log.LogRoutes;
+import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.node.NodeMetrics;
@@ -74,7 +75,8 @@ public final class RegionNode implements AutoCloseable {
                 control.getLog(),
                 LogKind.READINGS.getLogName(),
                 readings.getResultsLog());
-        routes.addAll(new LogRoutes(context, logs).createRoutes());
+        routes.addAll(new LogRoutes(context, logs, control.getAuditRecorder()).createRoutes());
+        closer.register(OfflineActions.startRecorder(context.dataDirectory(), control.getAuditRecorder())::interrupt);
         NodeMetrics.registerMetrics(context, logs);
         closer.register(HttpServer.start(context, logs, control::isTokenRevoked, routes)::close);
     }

@@ -1,5 +1,6 @@
 package io.gridshed.api.log;
 
+import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.NodeConfig;
@@ -19,19 +20,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The routes that back up the answering node's logs, or change their members or leader.
  *
  * @param logs by {@link LogKind#getLogName}
+ * @param audit records each change before it starts, since a node that removes itself could not do so afterwards
  */
-public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
+public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, AuditRecorder audit) {
     public static final String MEMBERS_PATH = "/v1/logs/members";
     public static final String LEADERSHIP_TRANSFER_PATH = "/v1/logs/leadership-transfers";
-
-    private static final Logger LOG = LoggerFactory.getLogger(LogRoutes.class);
 
     /** All nodes that the site is to have, as in {@code cluster.yaml}. */
     public record MembersRequest(List<NodeConfig> nodes) {}
@@ -66,11 +64,10 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
             throw new InvalidInputException("nodes must list nodes of site=" + site);
         }
         ClusterConfig config = createConfig(nodes);
-        LOG.warn(
-                "principal={} sets the members of site={} to {}",
+        audit.recordAction(
                 request.getPrincipal().name(),
-                site,
-                nodes);
+                "set_log_members",
+                Map.of("node_ids", nodes.stream().map(NodeConfig::id).toList()));
         for (LogKind kind : LogKind.getKinds(context.node())) {
             ReplicatedLog log = Objects.requireNonNull(logs.get(kind.getLogName()));
             awaitChange(kind.getLogName(), log.changeMembers(kind.getPeers(config, site)));
@@ -90,9 +87,10 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs) {
     }
 
     private Members transferLeadership(Request request) {
-        LOG.warn(
-                "principal={} requests a leadership transfer",
-                request.getPrincipal().name());
+        audit.recordAction(
+                request.getPrincipal().name(),
+                "transfer_log_leadership",
+                Map.of("node_id", context.node().id()));
         logs.forEach((name, log) -> awaitChange(name, log.transferLeadership()));
         return getMembers();
     }

@@ -3,6 +3,7 @@ package io.gridshed.center.readings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
@@ -15,7 +16,6 @@ import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.ReadingsClient;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
-import io.gridshed.center.service.AuditRecorder;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.readings.ReadingGrid;

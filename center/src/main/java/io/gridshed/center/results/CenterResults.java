@@ -2,6 +2,7 @@ package io.gridshed.center.results;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
@@ -13,7 +14,6 @@ import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
-import io.gridshed.center.service.AuditRecorder;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;

@@ -8,15 +8,18 @@ import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.log.LogRoutes;
+import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.replication.raft.RaftLog;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,7 +76,8 @@ public final class LogCommand {
                     + " Run this on the node's machine.")
     int acceptDataLoss(
             @Mixin DataDirectoryOption dataDirectory,
-            @Option(names = "--node", required = true, paramLabel = "ID", description = "The node.") String nodeId) {
+            @Option(names = "--node", required = true, paramLabel = "ID", description = "The node.") String nodeId)
+            throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
         NodeConfig node = config.getNode(nodeId);
@@ -85,6 +89,7 @@ public final class LogCommand {
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("--node=" + nodeId + ": " + e.getMessage());
         }
+        OfflineActions.storeAction(directory.getNodeDirectory(nodeId), "accept_data_loss", Map.of("node_id", nodeId));
         getOut().println(nodeId + " will trust its disk at its next start.");
         return ExitStatus.SUCCESS;
     }

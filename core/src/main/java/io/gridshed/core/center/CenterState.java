@@ -199,7 +199,10 @@ public final class CenterState {
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
                 .build();
-        decisions.put(request.getRequestId(), decision);
+        // An action without an operation has a random key that no client knows, so it is never replayed.
+        if (request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
+            decisions.put(request.getRequestId(), decision);
+        }
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setTimeMillis(nowMillis)
                 .setSite(CENTER_SITE)
@@ -320,6 +323,9 @@ public final class CenterState {
                 restrictionIds.forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
                 audit.setAction("remove_exemption").setDetail(String.join(" ", restrictionIds));
             }
+            case RECORDED_ACTION ->
+                audit.setAction(action.getRecordedAction().getName())
+                        .setDetail(action.getRecordedAction().getDetail());
             case ACTION_NOT_SET -> audit.setAction("unknown");
         }
         // A cell that was restored from a backup lists the actions of its predecessor again.

@@ -36,6 +36,7 @@ final class LocalActionApplier {
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         action.getRemoveRestrictions().getRestrictionIdsList());
+            case RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         data.auditLog.appendAction(recorded.build(), context.timeMillis());

@@ -136,7 +136,7 @@ public final class RegionInputs {
                 checkDuration("ramp_millis", action.getCancel().getRampMillis());
             }
             case ADD_RESTRICTION -> checkRestriction(action.getAddRestriction());
-            case REMOVE_RESTRICTIONS -> {}
+            case REMOVE_RESTRICTIONS, RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalArgumentException("The local action is empty");
         }
     }

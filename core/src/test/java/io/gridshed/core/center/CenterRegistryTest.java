@@ -44,6 +44,15 @@ class CenterRegistryTest {
     }
 
     @Test
+    void keepsAuditRecordButNoDecisionForActionWithoutOperation() {
+        Decision decision = center.submit(OperatorRequest.newBuilder().setAction("export_credentials"));
+
+        assertThat(center.state.findDecision(decision.getRequestId())).isEmpty();
+        assertThat(center.state.getAuditLog().listRecords(0, 10))
+                .anyMatch(record -> record.getAction().equals("export_credentials"));
+    }
+
+    @Test
     void enrollsARemovedDeviceAgainWithItsExemption() {
         center.importDevices("west", "", "d1");
         exempt(center, Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));

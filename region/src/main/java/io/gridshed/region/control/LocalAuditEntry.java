@@ -10,8 +10,8 @@ import java.util.Locale;
 /**
  * One action taken at a region's own API.
  *
- * @param action {@code cancel}, {@code add_restriction} or {@code remove_restrictions}
- * @param subjectIds the events or exemptions concerned
+ * @param action {@code cancel}, {@code add_restriction}, {@code remove_restrictions}, or an action on the logs
+ * @param subjectIds the events or exemptions concerned, or the arguments of an action on the logs as JSON
  * @param previousHash empty in the first entry
  * @param hash covers the whole stored record, {@code previousHash} included
  */
@@ -32,13 +32,16 @@ public record LocalAuditEntry(
             case CANCEL -> action.getCancel().getEventIdsList();
             case ADD_RESTRICTION -> List.of(action.getAddRestriction().getRestrictionId());
             case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList();
+            case RECORDED_ACTION -> List.of(action.getRecordedAction().getDetail());
             case ACTION_NOT_SET -> List.of();
         };
         return new LocalAuditEntry(
                 record.getSequence(),
                 Instant.ofEpochMilli(record.getTimeMillis()),
                 action.getPrincipal(),
-                action.getActionCase().name().toLowerCase(Locale.ROOT),
+                action.hasRecordedAction()
+                        ? action.getRecordedAction().getName()
+                        : action.getActionCase().name().toLowerCase(Locale.ROOT),
                 action.getRequestId(),
                 subjectIds,
                 action.hasAddRestriction() ? action.getAddRestriction().getReason() : action.getReason(),

@@ -2,6 +2,7 @@ package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.http.ProblemException;
@@ -27,6 +28,7 @@ import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.RecordedAction;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
@@ -35,6 +37,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +104,16 @@ public final class LocalOperations {
         commitAction(
                 action.setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(exemptionId)));
         return createResponse(action, null, null, exemptionId);
+    }
+
+    /** Commits an action that changes no control state to the audit log. */
+    void recordAction(String principal, String name, Object arguments) {
+        commitAction(LocalAction.newBuilder()
+                .setRequestId(UUID.randomUUID().toString())
+                .setPrincipal(principal)
+                .setRecordedAction(RecordedAction.newBuilder()
+                        .setName(name)
+                        .setDetail(Mappers.JSON.valueToTree(arguments).toString())));
     }
 
     /** The cursor is the last exemption identifier that was read. */

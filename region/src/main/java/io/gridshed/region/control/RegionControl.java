@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.FatalErrors;
 import io.gridshed.api.node.LogKind;
@@ -83,6 +84,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     /** Returns the log, for its status and membership. */
     public ReplicatedLog getLog() {
         return log;
+    }
+
+    /** Returns the recorder for the region's audit log, which the center merges into its own. */
+    public AuditRecorder getAuditRecorder() {
+        return localOperations::recordAction;
     }
 
     public boolean isTokenRevoked(String tokenId) {

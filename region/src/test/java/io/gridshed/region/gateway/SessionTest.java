@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.agent.platform.DurableState;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.protocol.message.Confirmation;
+import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.gateway.SimulatedCell.Request;
 import io.gridshed.region.gateway.SimulatedCell.Transmission;
+import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -97,6 +100,22 @@ class SessionTest {
     }
 
     @Test
+    void limitsConfirmationsPerDeviceAndStillHonorsOptOut() {
+        GatewayCore core = cell.nodes.getFirst().core;
+        long initialCount = cell.sumCounter(GatewayCounter.CONFIRMATIONS);
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            core.getShard(3).handleConfirmation(3, createConfirmation(0));
+        }
+        core.getShard(3).handleConfirmation(3, createConfirmation(1));
+        core.getShard(5).handleConfirmation(5, createConfirmation(0));
+
+        // A burst of 20 from one device, and one from the other.
+        assertThat(cell.sumCounter(GatewayCounter.CONFIRMATIONS) - initialCount).isEqualTo(21);
+        assertThat(cell.sumCounter(GatewayCounter.MESSAGES_RATE_LIMITED)).isEqualTo(981);
+        assertThat(core.getRegistry().getOptOutCounter(3)).isEqualTo(1);
+    }
+
+    @Test
     void doesNotTakeSequenceNumberOfOtherEpochAsConfirmation() {
         cell.restartNode(0);
         TestDevice device = cell.devices.get(3);
@@ -139,5 +158,10 @@ class SessionTest {
         assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isEqualTo(syncCount);
         assertThat(observations.getLastHeardMillis(3)).isEqualTo(heardMillis);
         assertThat(cell.sumCounter(GatewayCounter.MESSAGES_INVALID)).isPositive();
+    }
+
+    private static Confirmation createConfirmation(int optOutCounter) {
+        return new Confirmation(
+                new DeviceStatus(SequenceNumber.ZERO, false, optOutCounter > 0, optOutCounter, 0, 0, 0));
     }
 }

@@ -27,6 +27,10 @@ public final class GatewayShard implements Worker {
     private final TaskQueue requestQueue;
     private final SessionStates sessions = new SessionStates();
     private final DeviceRateLimiter rateLimiter;
+
+    /** Apart from the requests, so that a device which syncs too often can still confirm a release. */
+    private final DeviceRateLimiter confirmationRateLimiter;
+
     private final ObservationRecorder recorder;
     private final PushScheduler pushes;
     private final SyncResponder syncs;
@@ -40,6 +44,7 @@ public final class GatewayShard implements Worker {
         confirmationQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
         requestQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
         rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
+        confirmationRateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
         pushes = new PushScheduler(core, shardIndex, sessions);
         recorder = new ObservationRecorder(core, pushes);
         syncs = new SyncResponder(core, sessions, pushes);
@@ -97,10 +102,13 @@ public final class GatewayShard implements Worker {
         syncs.addRequest(deviceIndex, request, responder, nowMillis);
     }
 
+    /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */
     public void handleConfirmation(int deviceIndex, Confirmation confirmation) {
-        core.getCounters().increment(GatewayCounter.CONFIRMATIONS);
         recordOptOutState(deviceIndex, confirmation.status());
-        recorder.recordStatus(deviceIndex, confirmation.status());
+        if (confirmationRateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis)) {
+            core.getCounters().increment(GatewayCounter.CONFIRMATIONS);
+            recorder.recordStatus(deviceIndex, confirmation.status());
+        }
     }
 
     /** Takes current readings. The reply follows their commit. */

@@ -1,4 +1,4 @@
-package io.gridshed.center.service;
+package io.gridshed.api.auth;
 
 /** Commits an entry to the audit log, or throws. */
 @FunctionalInterface
