@@ -11,6 +11,7 @@ import io.gridshed.api.node.NodeMetrics;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
@@ -85,6 +86,9 @@ public final class CenterNode implements AutoCloseable {
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
         routes.addAll(results.getRoutes());
+        OpenAdr openAdr = OpenAdr.start(context, settings, replica, links, services.tokens(), results::getVersions);
+        closer.register(openAdr::close);
+        routes.addAll(openAdr.getRoutes());
         routes.addAll(new CenterReadings(
                         context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction)
                 .getRoutes());

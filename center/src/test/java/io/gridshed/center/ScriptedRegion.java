@@ -22,11 +22,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
-final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
+public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
-    final Map<String, EventSpec> events = new ConcurrentHashMap<>();
+    public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
     volatile double capacityWatts = 1e6;
-    volatile boolean isReachable = true;
+    public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
 

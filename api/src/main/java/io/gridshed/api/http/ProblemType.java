@@ -15,6 +15,7 @@ public enum ProblemType {
     IDEMPOTENCY_KEY_REUSED(422, "The idempotency key belongs to a different request"),
     INTERNAL_ERROR(500, "Internal error"),
     UNAVAILABLE(503, "The service is unavailable"),
+    PENDING(503, "The change is committed, but not yet in effect in every region"),
     OUTCOME_UNKNOWN(504, "The outcome of the request is unknown");
 
     private final int statusCode;

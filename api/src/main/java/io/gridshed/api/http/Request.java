@@ -116,7 +116,15 @@ public final class Request {
         return new LimitedBody(context.bodyInputStream(), context.req().getContentLengthLong(), route.maxBodyBytes());
     }
 
-    void setResponseStatus(int statusCode) {
+    public Optional<String> findHeader(String name) {
+        return Optional.ofNullable(context.header(name));
+    }
+
+    public void setResponseHeader(String name, String value) {
+        context.header(name, value);
+    }
+
+    public void setResponseStatus(int statusCode) {
         context.status(statusCode);
     }
 

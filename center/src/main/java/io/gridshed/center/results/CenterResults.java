@@ -86,6 +86,11 @@ public final class CenterResults implements AutoCloseable {
                 .collect(Collectors.toMap(RegionalManifest::eventId, RegionalManifest::version));
     }
 
+    /** Returns the versions of the result of {@code eventId} that this node has applied, oldest first. */
+    public List<ResultVersion> getVersions(String eventId) {
+        return versions.listVersions(eventId);
+    }
+
     @Override
     public void close() {
         timer.shutdownNow();

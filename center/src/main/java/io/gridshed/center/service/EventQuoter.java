@@ -41,7 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
-final class EventQuoter {
+public final class EventQuoter {
     private final ClusterConfig config;
     private final CenterSettings settings;
     private final CenterReplica replica;
@@ -50,7 +50,7 @@ final class EventQuoter {
     /** The regions that hold devices in an event's scope or, if there are none, the reason. */
     private record ScopeResolution(Set<String> regions, Optional<String> error) {}
 
-    EventQuoter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+    public EventQuoter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.config = config;
         this.settings = settings;
         this.replica = replica;
@@ -58,7 +58,7 @@ final class EventQuoter {
     }
 
     /** Sets {@code operation} to the creation of the event or, if its scope or times are wrong, to a refusal. */
-    void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
+    public void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
         EventRecord draft = createDraft(request, operation.getRequestId());
         ScopeResolution scope = resolveScope(draft);
         Optional<String> error = scope.error().or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()));
@@ -112,7 +112,7 @@ final class EventQuoter {
                         draft.toBuilder().setQuotedCapacityWatts(initialWatts).build(), getGuardLimits()));
     }
 
-    GuardLimits getGuardLimits() {
+    public GuardLimits getGuardLimits() {
         return GuardLimits.newBuilder()
                 .setMaxCapacityFactor(settings.guardCapacityFactor())
                 .setMaxDurationMillis(settings.guardDuration().toMillis())
@@ -120,7 +120,7 @@ final class EventQuoter {
     }
 
     /** A start in the past becomes now, so that no result is computed for a time before the request. */
-    private EventRecord createDraft(EventRequest request, String requestId) {
+    public EventRecord createDraft(EventRequest request, String requestId) {
         long startMillis = Math.max(replica.getEpochMillis(), RegionViews.toEpochMillis(request.start()));
         Instant end = request.end();
         long endMillis = end == null ? startMillis + requireNonNull(request.durationS()) * 1000 : end.toEpochMilli();

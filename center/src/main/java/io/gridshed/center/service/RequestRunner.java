@@ -26,12 +26,12 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Commits operator requests under their idempotency keys, and waits for their delivery. */
-final class RequestRunner {
+public final class RequestRunner {
     private static final int MAX_DETAIL_LENGTH = 2000;
 
     private final CenterReplica replica;
 
-    RequestRunner(CenterReplica replica) {
+    public RequestRunner(CenterReplica replica) {
         this.replica = replica;
     }
 
@@ -42,7 +42,7 @@ final class RequestRunner {
      * @param setOperation adds the operation; it is not called if this node already knows the decision
      * @throws ProblemException if the request was refused, its key belongs to another request or its outcome is unknown
      */
-    Decision commitRequest(
+    public Decision commitRequest(
             Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
         String detail = Mappers.JSON.valueToTree(arguments).toString();
         ByteString fingerprint = ByteString.copyFrom(
@@ -103,7 +103,7 @@ final class RequestRunner {
                 progress.refusedRegions());
     }
 
-    static Refusal createRefusal(Refusal.Reason reason, String detail) {
+    public static Refusal createRefusal(Refusal.Reason reason, String detail) {
         return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
     }
 

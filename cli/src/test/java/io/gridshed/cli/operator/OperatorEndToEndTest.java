@@ -419,6 +419,7 @@ class OperatorEndToEndTest {
                         .isEqualTo(role == Role.VIEWER ? 401 : 403);
             }
         }
+        publicPaths.removeAll(Set.of("/openadr3/3.1.0/auth/server", "/openadr3/3.1.0/auth/token"));
         assertThat(publicPaths).containsExactly("/health/live", "/health/ready", "/v1/openapi.json");
         assertThat(viewerChanges).isSubsetOf("/v1/event-previews");
     }

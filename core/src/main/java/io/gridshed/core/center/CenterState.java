@@ -45,6 +45,7 @@ public final class CenterState {
     private final Map<String, Decision> decisions = new LinkedHashMap<>();
     private final AuditLog auditLog = new AuditLog();
     private final EventTable events = new EventTable();
+    private final OpenAdrTable openAdr = new OpenAdrTable(events);
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
@@ -58,6 +59,10 @@ public final class CenterState {
 
     public EventTable getEvents() {
         return events;
+    }
+
+    public OpenAdrTable getOpenAdr() {
+        return openAdr;
     }
 
     public CellTable getCells() {
@@ -136,6 +141,7 @@ public final class CenterState {
                 wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
                 wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
+                wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
                 wrapAll(List.copyOf(decisions.values()), SnapshotRecord.Builder::setDecision),
                 wrapAll(auditLog.listRecords(0, Integer.MAX_VALUE), SnapshotRecord.Builder::setAuditRecord),
                 wrapAll(
@@ -160,6 +166,7 @@ public final class CenterState {
             case PROGRAM -> policies.putProgram(record.getProgram());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
+            case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
             case DECISION -> decisions.put(record.getDecision().getRequestId(), record.getDecision());
             case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
             case EXTENSION -> extension.restoreSnapshot(record.getExtension().toByteArray());
@@ -195,7 +202,10 @@ public final class CenterState {
         if (earlier != null) {
             return earlier;
         }
-        Decision decision = applyOperation(request, nowMillis).toBuilder()
+        Decision outcome = request.hasOpenadrChange()
+                ? openAdr.applyChange(request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis)
+                : applyOperation(request, nowMillis);
+        Decision decision = outcome.toBuilder()
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
                 .build();

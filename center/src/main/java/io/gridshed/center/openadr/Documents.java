@@ -1,0 +1,111 @@
+package io.gridshed.center.openadr;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Utf8;
+import com.google.common.collect.Streams;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OpenAdrObject.Type;
+import java.time.Instant;
+
+/** Reads and writes OpenADR's JSON, whose keys are camelCase and in which an unknown key is ignored. */
+final class Documents {
+    static final int MAX_DOCUMENT_BYTES = 512 << 10;
+
+    /** The most objects in one page of a list. */
+    static final int PAGE_SIZE = 50;
+
+    static final ObjectMapper MAPPER = JsonMapper.builder()
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+            .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .build();
+
+    private Documents() {}
+
+    static <T> T parseDocument(JsonNode document, Class<T> type) {
+        Checks.checkInput(document.isObject(), "The document must be a JSON object");
+        try {
+            return MAPPER.treeToValue(document, type);
+        } catch (JsonProcessingException e) {
+            throw new InvalidInputException(Mappers.describeError(e), e);
+        }
+    }
+
+    static ObjectNode toTree(Record message) {
+        return MAPPER.valueToTree(message);
+    }
+
+    static String formatDocument(Record message) {
+        String document = toTree(message).toString();
+        Checks.checkInput(
+                Utf8.encodedLength(document) <= MAX_DOCUMENT_BYTES,
+                "The document must have at most " + MAX_DOCUMENT_BYTES + " bytes");
+        return document;
+    }
+
+    static ObjectNode readStoredDocument(OpenAdrObject object) {
+        try {
+            return MAPPER.readValue(object.getDocument(), ObjectNode.class);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException("The stored document of id=" + object.getId() + " is malformed", e);
+        }
+    }
+
+    /** Returns the document with the metadata that a server adds. A cancelled event has the period of a cancel. */
+    static ObjectNode renderObject(OpenAdrObject object) {
+        ObjectNode result = MAPPER.createObjectNode()
+                .put("id", object.getId())
+                .put(
+                        "createdDateTime",
+                        Instant.ofEpochMilli(object.getCreatedMillis()).toString())
+                .put(
+                        "modificationDateTime",
+                        Instant.ofEpochMilli(object.getModifiedMillis()).toString())
+                .put("objectType", getTypeName(object.getType()));
+        result.setAll(readStoredDocument(object));
+        if (object.getType() == Type.TYPE_REPORT) {
+            result.put("clientID", object.getClientId());
+        }
+        if (object.getLink().getIsCancelled()) {
+            result.putObject("intervalPeriod")
+                    .put("start", Times.BEGINNING_OF_TIME)
+                    .put("duration", Times.ZERO_DURATION);
+        }
+        return result;
+    }
+
+    /** Returns {@code PROGRAM}, {@code EVENT} or {@code REPORT}. */
+    static String getTypeName(Type type) {
+        return type.name().substring("TYPE_".length());
+    }
+
+    /** Reads the JSON tree, so that a defect elsewhere in {@code event} cannot hide a cancel. */
+    static boolean isCancellation(JsonNode event) {
+        JsonNode period = event.path("intervalPeriod");
+        if (period.hasNonNull("start")) {
+            return isCancelPeriod(period)
+                    || (Times.isBeginningOfTime(period.path("start").asText())
+                            && Times.isZeroDuration(event.path("duration").asText()));
+        }
+        JsonNode intervals = event.path("intervals");
+        return !intervals.isEmpty()
+                && Streams.stream(intervals).allMatch(interval -> isCancelPeriod(interval.path("intervalPeriod")));
+    }
+
+    private static boolean isCancelPeriod(JsonNode period) {
+        return Times.isBeginningOfTime(period.path("start").asText())
+                && Times.isZeroDuration(period.path("duration").asText());
+    }
+}

@@ -1,0 +1,265 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.openadr.Messages.Event;
+import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.EventQuoter;
+import io.gridshed.center.service.RequestRunner;
+import io.gridshed.core.center.EventGuards;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.EventLink;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.center.proto.TargetStep;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Turns the revisions of an OpenADR event into dispatch events. Each method commits one entry, which applies only if
+ * {@code base} is still the stored object; otherwise it throws a refusal. Thread-safe.
+ */
+final class EventDispatcher {
+    private static final int MAX_NAME_LENGTH = 400;
+    private static final int HIGHEST_PRIORITY = 100;
+
+    private final OpenAdrSettings settings;
+    private final CenterReplica replica;
+    private final ObjectStore store;
+    private final EventQuoter quoter;
+
+    EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectStore store, EventQuoter quoter) {
+        this.settings = settings;
+        this.replica = replica;
+        this.store = store;
+        this.quoter = quoter;
+    }
+
+    /**
+     * Makes {@code event} the next revision of {@code base}.
+     *
+     * @param modifiedMillis when the revision was written; a start of "now" stands for this time in its first revision
+     */
+    void reviseEvent(Caller caller, OpenAdrObject base, Event event, Program program, long modifiedMillis) {
+        String document = Documents.formatDocument(event);
+        int revision = base.getLink().getRevision() + 1;
+        store.commitRequest(
+                caller,
+                revision == 1 ? "create_event" : "amend_event",
+                ImmutableMap.of("id", base.getId(), "revision", revision, "event", Documents.toTree(event)),
+                operation -> {
+                    OpenAdrObject.Builder object = ObjectStore.createSuccessor(base)
+                            .setDocument(document)
+                            .setParentId(event.programId())
+                            .setModifiedMillis(modifiedMillis);
+                    EventLink.Builder link = object.getLinkBuilder().setRevision(revision);
+                    planSteps(link, event, program, modifiedMillis);
+                    prepareOperation(operation, base, link, event, program);
+                    operation.getOpenadrChangeBuilder().setObject(object);
+                });
+    }
+
+    /** Returns whether {@code event}, taken as a first revision, has a step that has not ended. */
+    boolean hasRemainingStep(Event event, Program program, long modifiedMillis) {
+        List<TargetStep> steps = new StepPlanner(event, program, settings).planSteps(modifiedMillis);
+        return StepPlanner.findStep(steps, replica.getEpochMillis()).isPresent();
+    }
+
+    /** Cancels every dispatch event of {@code base}, at once and for good. */
+    void cancelEvent(Caller caller, OpenAdrObject base, boolean isDeleted) {
+        OpenAdrObject.Builder object = store.reviseObject(base).setIsDeleted(isDeleted);
+        int revision = base.getLink().getRevision() + 1;
+        object.getLinkBuilder()
+                .setRevision(revision)
+                .setIsCancelled(true)
+                .clearActiveEventId()
+                .clearSteps();
+        store.commitRequest(
+                caller,
+                isDeleted ? "delete_event" : "cancel_event",
+                ImmutableMap.of("id", base.getId(), "revision", revision),
+                operation -> operation
+                        .getOpenadrChangeBuilder()
+                        .setObject(object)
+                        .addAllCancelledEventIds(base.getLink().getEventIdsList()));
+    }
+
+    /** Amends the target of the active event if a step with another target has begun. */
+    void applyCurrentStep(OpenAdrObject base) {
+        EventLink link = base.getLink();
+        long nowMillis = replica.getEpochMillis();
+        StepPlanner.findStep(link.getStepsList(), nowMillis)
+                .filter(step -> step.getWatts() != link.getAppliedWatts())
+                .filter(_ -> findActiveEvent(link)
+                        .filter(active -> !isCancelledByOperator(active) && nowMillis < active.getEndMillis())
+                        .isPresent())
+                .ifPresent(step -> {
+                    // With a fixed key, a refused step is in the log once however often it is tried.
+                    String key = "openadr-step-%s-%d-%d"
+                            .formatted(base.getId(), base.getChangeCount(), step.getStartMillis());
+                    OpenAdrObject.Builder object = ObjectStore.createSuccessor(base);
+                    object.getLinkBuilder().setAppliedWatts(step.getWatts());
+                    store.commitRequest(
+                            new Caller(base.getClientId(), key),
+                            "step_event",
+                            ImmutableMap.of("id", base.getId(), "target_mw", RegionViews.toMegawatts(step.getWatts())),
+                            operation -> {
+                                operation
+                                        .getAmendEventBuilder()
+                                        .setEventId(link.getActiveEventId())
+                                        .setTargetWatts(step.getWatts());
+                                operation.getOpenadrChangeBuilder().setObject(object);
+                            });
+                });
+    }
+
+    /** Returns whether an operator cancelled the active event, at the center or in every region. */
+    static boolean isCancelledByOperator(EventRecord active) {
+        return active.getIsCancelled()
+                || active.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+    }
+
+    Optional<EventRecord> findActiveEvent(EventLink link) {
+        return replica.read(state -> state.getEvents().findEvent(link.getActiveEventId()));
+    }
+
+    /** An amendment that still starts "now" keeps its anchor, so that it does not restart the steps. */
+    private void planSteps(EventLink.Builder link, Event event, Program program, long modifiedMillis) {
+        var planner = new StepPlanner(event, program, settings);
+        if (!planner.isAnchored()) {
+            link.clearAnchorMillis();
+        } else if (link.getAnchorMillis() == 0) {
+            link.setAnchorMillis(Math.min(modifiedMillis, replica.getEpochMillis()));
+        }
+        link.clearSteps().addAllSteps(planner.planSteps(link.getAnchorMillis()));
+    }
+
+    private void prepareOperation(
+            OperatorRequest.Builder operation,
+            OpenAdrObject base,
+            EventLink.Builder link,
+            Event event,
+            Program program) {
+        long nowMillis = replica.getEpochMillis();
+        Optional<EventRecord> active = findActiveEvent(base.getLink());
+        if (link.getIsCancelled()
+                || active.filter(EventDispatcher::isCancelledByOperator).isPresent()) {
+            operation.setRefusal(RequestRunner.createRefusal(
+                    Refusal.Reason.REASON_CONFLICT,
+                    "eventID=%s was cancelled%s, which is final; create a new event"
+                            .formatted(base.getId(), link.getIsCancelled() ? "" : " by an operator")));
+            return;
+        }
+        Optional<EventRecord> unfinished = active.filter(record -> nowMillis < record.getEndMillis());
+        Optional<TargetStep> step = StepPlanner.findStep(link.getStepsList(), nowMillis);
+        if (step.isEmpty()) {
+            checkInput(
+                    base.getChangeCount() > 0 || link.getStepsCount() == 0,
+                    "Every interval that sheds has already ended");
+            // The amendment ends the event, so devices return as they do at its end.
+            unfinished.ifPresent(record -> {
+                link.clearActiveEventId();
+                operation
+                        .getOpenadrChangeBuilder()
+                        .addCancelledEventIds(record.getEventId())
+                        .setCancelRampMillis(record.getRestoreWindowMillis());
+            });
+            return;
+        }
+        EventRequest request = createRequest(base, link, event, program, step.get());
+        link.setAppliedWatts(step.get().getWatts());
+        EventRecord.Builder planned;
+        if (unfinished.isPresent() && canAmend(unfinished.get(), request, nowMillis)) {
+            long endMillis = link.getStepsList().getLast().getEndMillis();
+            operation
+                    .getAmendEventBuilder()
+                    .setEventId(link.getActiveEventId())
+                    .setTargetWatts(step.get().getWatts())
+                    .setEndMillis(endMillis);
+            planned = unfinished.get().toBuilder().setEndMillis(endMillis);
+        } else {
+            quoter.prepareCreation(request, operation);
+            if (operation.hasRefusal()) {
+                return;
+            }
+            unfinished.ifPresent(
+                    record -> operation.getOpenadrChangeBuilder().addCancelledEventIds(record.getEventId()));
+            CreateEvent creation = operation.getCreateEvent();
+            link.addEventIds(creation.getEvent().getEventId())
+                    .setActiveEventId(creation.getEvent().getEventId());
+            if (creation.getCapacityWattsCount() == 0) {
+                // No region answered. The state machine's refusal says so, and a guard would only mislead.
+                return;
+            }
+            planned = creation.getEvent().toBuilder()
+                    .setQuotedCapacityWatts(
+                            creation.getCapacityWattsMap().values().stream().reduce(0.0, Double::sum));
+        }
+        if (!settings.getProgram(program.programName()).confirm()) {
+            applyGuards(operation, planned, link, program);
+        }
+    }
+
+    /** Guards the highest remaining step now, since nobody could be asked when it begins. */
+    private void applyGuards(
+            OperatorRequest.Builder operation, EventRecord.Builder planned, EventLink.Builder link, Program program) {
+        long nowMillis = replica.getEpochMillis();
+        planned.setTargetWatts(link.getStepsList().stream()
+                .filter(step -> nowMillis < step.getEndMillis())
+                .mapToLong(TargetStep::getWatts)
+                .max()
+                .orElse(0));
+        List<String> warnings = EventGuards.findWarnings(planned.build(), quoter.getGuardLimits());
+        if (!warnings.isEmpty()) {
+            operation.setRefusal(RequestRunner.createRefusal(
+                    Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
+                    "%s To accept such events, set settings.openadr.programs.%s.confirm in cluster.yaml."
+                            .formatted(String.join(" ", warnings), program.programName())));
+        }
+    }
+
+    private EventRequest createRequest(
+            OpenAdrObject base, EventLink.Builder link, Event event, Program program, TargetStep step) {
+        Integer priority = event.priority();
+        String name =
+                Ascii.truncate(requireNonNullElse(event.eventName(), program.programName()), MAX_NAME_LENGTH, "...");
+        Scope scope = Targets.resolveScope(
+                requireNonNullElse(event.targets(), List.of()),
+                settings.getProgram(program.programName()).scope(),
+                settings.targets());
+        return new EventRequest(
+                link.getEventIdsCount() == 0 ? base.getId() : base.getId() + "-" + (link.getEventIdsCount() + 1),
+                "OpenADR: " + name,
+                scope,
+                step.getWatts() / 1e6,
+                Instant.ofEpochMilli(step.getStartMillis()),
+                Instant.ofEpochMilli(link.getStepsList().getLast().getEndMillis()),
+                /* durationS= */ null,
+                /* restoreWindowS= */ null,
+                /* rampInS= */ null,
+                priority == null ? EventRequest.DEFAULT_PRIORITY : Math.max(0, HIGHEST_PRIORITY - priority),
+                /* confirm= */ true);
+    }
+
+    /** A dispatch event's start, scope and priority are fixed. A change of one replaces the event. */
+    private boolean canAmend(EventRecord current, EventRequest request, long nowMillis) {
+        EventRecord draft = quoter.createDraft(request, "");
+        long startMillis = RegionViews.toEpochMillis(request.start());
+        return Math.max(nowMillis, startMillis) == Math.max(nowMillis, current.getStartMillis())
+                && draft.getScope().equals(current.getScope())
+                && draft.getNamedRegionsList().equals(current.getNamedRegionsList())
+                && draft.getPriority() == current.getPriority();
+    }
+}

@@ -1,0 +1,213 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of OpenADR objects that a client writes. The constructors enforce the specification's schemas, so a stored
+ * document is valid when it is served again.
+ */
+final class Messages {
+    private static final int MAX_TEXT_LENGTH = 128;
+    private static final Pattern OBJECT_ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
+    static final String EVENT_DESCRIPTOR = "EVENT_PAYLOAD_DESCRIPTOR";
+    static final String REPORT_DESCRIPTOR = "REPORT_PAYLOAD_DESCRIPTOR";
+
+    private Messages() {}
+
+    record Program(
+            String programName,
+            @Nullable IntervalPeriod intervalPeriod,
+            @Nullable List<ProgramDescription> programDescriptions,
+            @Nullable List<PayloadDescriptor> payloadDescriptors,
+            @Nullable List<ValuesMap> attributes,
+            @Nullable List<String> targets) {
+        Program {
+            checkRequiredText("programName", programName);
+            checkTargets(targets);
+            payloadDescriptors = completeDescriptors(payloadDescriptors, EVENT_DESCRIPTOR, REPORT_DESCRIPTOR);
+        }
+    }
+
+    record ProgramDescription(@JsonProperty("URL") URI url) {
+        ProgramDescription {
+            checkInput(url != null && url.isAbsolute(), "URL=" + url + " must be an absolute URI");
+        }
+    }
+
+    record Event(
+            @JsonProperty("programID") String programId,
+            @Nullable String eventName,
+            @Nullable String duration,
+            @Nullable Integer priority,
+            @Nullable List<String> targets,
+            @Nullable List<ReportDescriptor> reportDescriptors,
+            @Nullable List<PayloadDescriptor> payloadDescriptors,
+            @Nullable IntervalPeriod intervalPeriod,
+            @Nullable List<Interval> intervals) {
+        Event {
+            checkObjectId("programID", programId);
+            Times.checkDuration("duration", duration);
+            checkInput(priority == null || priority >= 0, "priority=" + priority + " must not be negative");
+            checkTargets(targets);
+            payloadDescriptors = completeDescriptors(payloadDescriptors, EVENT_DESCRIPTOR);
+        }
+    }
+
+    record Report(
+            @JsonProperty("eventID") String eventId,
+            String clientName,
+            @Nullable String reportName,
+            @Nullable List<PayloadDescriptor> payloadDescriptors,
+            List<ReportResource> resources) {
+        Report {
+            checkObjectId("eventID", eventId);
+            checkRequiredText("clientName", clientName);
+            checkInput(resources != null, "resources is required");
+            payloadDescriptors = completeDescriptors(payloadDescriptors, REPORT_DESCRIPTOR);
+        }
+    }
+
+    record ReportResource(String resourceName, @Nullable IntervalPeriod intervalPeriod, List<Interval> intervals) {
+        ReportResource {
+            checkRequiredText("resourceName", resourceName);
+            checkInput(intervals != null, "intervals is required");
+        }
+    }
+
+    record Interval(Integer id, @Nullable IntervalPeriod intervalPeriod, List<ValuesMap> payloads) {
+        Interval {
+            checkInput(id != null && payloads != null, "id and payloads are required");
+        }
+    }
+
+    record IntervalPeriod(
+            @Nullable String start,
+            @Nullable String duration,
+            @Nullable String randomizeStart) {
+        static final IntervalPeriod EMPTY = new IntervalPeriod(null, null, null);
+
+        IntervalPeriod {
+            start = start == null ? null : Times.normalizeTime("start", start);
+            Times.checkDuration("duration", duration);
+            Times.checkDuration(
+                    "randomizeStart", randomizeStart == null ? null : randomizeStart.replaceFirst("^-", ""));
+        }
+    }
+
+    record ValuesMap(String type, List<JsonNode> values) {
+        ValuesMap {
+            checkRequiredText("type", type);
+            checkInput(values != null, "values is required");
+            for (JsonNode value : values) {
+                boolean isPoint = value.path("x").isNumber() && value.path("y").isNumber();
+                checkInput(
+                        (value.isNumber() && Double.isFinite(value.doubleValue()))
+                                || value.isTextual()
+                                || value.isBoolean()
+                                || isPoint,
+                        "each of values must be a finite number, a string, a boolean or a point");
+            }
+        }
+    }
+
+    /** Describes the payloads of an event or of a report, as {@code objectType} says. */
+    record PayloadDescriptor(
+            @Nullable String objectType,
+            String payloadType,
+            @Nullable String units,
+            @Nullable String currency,
+            @Nullable String readingType,
+            @Nullable Double accuracy,
+            @Nullable Integer confidence) {
+        PayloadDescriptor {
+            checkRequiredText("payloadType", payloadType);
+            checkText("units", units);
+            checkText("readingType", readingType);
+            checkInput(accuracy == null || Double.isFinite(accuracy), "accuracy must be finite");
+            checkInput(
+                    confidence == null || (confidence >= 0 && confidence <= 100),
+                    "confidence=" + confidence + " must be from 0 to 100");
+        }
+
+        PayloadDescriptor withObjectType(String type) {
+            return new PayloadDescriptor(type, payloadType, units, currency, readingType, accuracy, confidence);
+        }
+    }
+
+    record ReportDescriptor(
+            String payloadType,
+            @Nullable String readingType,
+            @Nullable String units,
+            @Nullable List<String> targets,
+            @Nullable Boolean aggregate,
+            @Nullable Integer startInterval,
+            @Nullable Integer numIntervals,
+            @Nullable Boolean historical,
+            @Nullable Integer frequency,
+            @Nullable Integer repeat,
+            @Nullable ReportIntervals reportIntervals) {
+        ReportDescriptor {
+            checkRequiredText("payloadType", payloadType);
+            checkText("readingType", readingType);
+            checkText("units", units);
+            checkTargets(targets);
+        }
+    }
+
+    enum ReportIntervals {
+        INTERVALS,
+        SUB_INTERVALS,
+        OPEN_INTERVALS
+    }
+
+    static void checkObjectId(String field, @Nullable String value) {
+        checkRequiredText(field, value);
+        checkInput(
+                OBJECT_ID.matcher(requireNonNull(value)).matches(),
+                field + "='" + value + "' must consist of letters, digits, _ and -");
+    }
+
+    static void checkRequiredText(String field, @Nullable String value) {
+        checkInput(value != null, field + " is required");
+        checkText(field, value);
+    }
+
+    static void checkTargets(@Nullable List<String> targets) {
+        if (targets != null) {
+            targets.forEach(target -> checkRequiredText("each of targets", target));
+        }
+    }
+
+    private static void checkText(String field, @Nullable String value) {
+        checkInput(
+                value == null || (!value.isEmpty() && value.length() <= MAX_TEXT_LENGTH),
+                field + " must have 1 to " + MAX_TEXT_LENGTH + " characters");
+    }
+
+    /** The schema requires {@code objectType}, but the specification's own examples omit it. The first type is the default. */
+    private static @Nullable List<PayloadDescriptor> completeDescriptors(
+            @Nullable List<PayloadDescriptor> descriptors, String... objectTypes) {
+        if (descriptors == null) {
+            return null;
+        }
+        List<String> allowedTypes = List.of(objectTypes);
+        return descriptors.stream()
+                .map(descriptor -> {
+                    String type = requireNonNullElse(descriptor.objectType(), allowedTypes.getFirst());
+                    checkInput(
+                            allowedTypes.contains(type),
+                            "payloadDescriptors: objectType='" + type + "' must be one of " + allowedTypes);
+                    return descriptor.withObjectType(type);
+                })
+                .toList();
+    }
+}

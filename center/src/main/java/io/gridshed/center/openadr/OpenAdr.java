@@ -1,0 +1,166 @@
+package io.gridshed.center.openadr;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.service.EventQuoter;
+import io.gridshed.center.service.TokenService;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OpenAdrObject.Type;
+import io.gridshed.core.results.ResultVersion;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Tags;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The OpenADR subsystem of one center node. Every node serves the routes; the leader applies steps and polls. */
+public final class OpenAdr implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenAdr.class);
+    private static final Duration STEP_CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final NodeContext context;
+    private final OpenAdrSettings settings;
+    private final CenterReplica replica;
+    private final ObjectStore store;
+    private final EventDispatcher dispatcher;
+    private final ResultReports resultReports;
+    private final List<Route> routes = new ArrayList<>();
+    private final List<VtnClient> clients = new ArrayList<>();
+    private final ScheduledExecutorService timer;
+
+    @FunctionalInterface
+    private interface Task {
+        void runOnce() throws IOException;
+    }
+
+    private OpenAdr(
+            NodeContext context,
+            CenterReplica replica,
+            EventQuoter quoter,
+            Function<String, List<ResultVersion>> getVersions) {
+        this.context = context;
+        this.replica = replica;
+        settings = context.config().getSettings("openadr", OpenAdrSettings.class, OpenAdrSettings.DEFAULT);
+        store = new ObjectStore(replica);
+        dispatcher = new EventDispatcher(settings, replica, store, quoter);
+        resultReports = new ResultReports(settings.clientName(), getVersions);
+        // One thread per task, so that a slow server delays no step and a slow report no cancel.
+        timer = Executors.newScheduledThreadPool(
+                1 + 2 * settings.servers().size(),
+                Thread.ofPlatform().name("openadr-", 0).daemon().factory());
+    }
+
+    /** @param getVersions returns the result versions of a dispatch event that this node has applied, oldest first */
+    public static OpenAdr start(
+            NodeContext context,
+            CenterSettings centerSettings,
+            CenterReplica replica,
+            RegionLinks links,
+            TokenService tokens,
+            Function<String, List<ResultVersion>> getVersions) {
+        var openAdr = new OpenAdr(
+                context, replica, new EventQuoter(context.config(), centerSettings, replica, links), getVersions);
+        try {
+            openAdr.startParts(centerSettings.deliveryTimeout(), tokens);
+        } catch (RuntimeException e) {
+            openAdr.close();
+            throw e;
+        }
+        return openAdr;
+    }
+
+    public List<Route> getRoutes() {
+        return List.copyOf(routes);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        clients.forEach(VtnClient::close);
+    }
+
+    private void startParts(Duration deliveryTimeout, TokenService tokens) {
+        var events = new ServedEvents(replica, store, dispatcher, deliveryTimeout);
+        routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports)).createRoutes());
+        routes.addAll(new TokenEndpoint(context, tokens::isTokenRevoked).createRoutes());
+        scheduleTask("steps", "", STEP_CHECK_INTERVAL, this::applySteps);
+        settings.servers().forEach((name, server) -> {
+            var poller = new EventPoller(name, settings, createClient(server), replica, store, dispatcher);
+            var failureCount = requireNonNull(context.metrics()
+                    .gauge("gridshed.openadr.refused.events", Tags.of("server", name), new AtomicInteger()));
+            scheduleTask("poll", name, server.pollInterval(), () -> {
+                try {
+                    poller.pollEvents();
+                } finally {
+                    failureCount.set(poller.getFailureCount());
+                }
+            });
+            var sender = new ReportSender(name, createClient(server), store, resultReports);
+            scheduleTask("reports", name, server.pollInterval(), sender::sendReports);
+        });
+    }
+
+    private VtnClient createClient(ServerSettings server) {
+        clients.add(new VtnClient(server, context.secrets().directory()));
+        return clients.getLast();
+    }
+
+    /** Needs no barrier: a step that was computed from an old state is refused. */
+    private void applySteps() {
+        for (OpenAdrObject event : replica.read(state -> state.getOpenAdr().listObjects(Type.TYPE_EVENT))) {
+            try {
+                dispatcher.applyCurrentStep(event);
+            } catch (ProblemException e) {
+                if (!e.getProblem().hasType(ProblemType.REFUSED)) {
+                    throw e;
+                }
+                LOG.debug("A step of eventID={} was refused: {}", event.getId(), e.getMessage());
+            }
+        }
+    }
+
+    /** Runs {@code task} while this node leads, and logs a failure only when it differs from the previous one. */
+    private void scheduleTask(String name, String serverName, Duration interval, Task task) {
+        Tags tags = Tags.of("task", name, "server", serverName);
+        Counter successCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "success"));
+        Counter failureCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "failure"));
+        var lastFailure = new AtomicReference<>("");
+        Runnable run = () -> {
+            if (!replica.isLeader()) {
+                return;
+            }
+            try {
+                task.runOnce();
+                successCount.increment();
+                lastFailure.set("");
+            } catch (IOException | RuntimeException e) {
+                failureCount.increment();
+                if (!timer.isShutdown() && !lastFailure.getAndSet(e.toString()).equals(e.toString())) {
+                    LOG.warn(
+                            "The OpenADR task={} for server={} failed and will be repeated: {}",
+                            name,
+                            serverName,
+                            e.toString());
+                }
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(run, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,207 @@
+package io.gridshed.center.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.center.service.Caller;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OpenAdrObject.Type;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The server's routes for programs, events and reports. */
+record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports reports) {
+    static final String BASE_PATH = "/openadr3/3.1.0";
+
+    private static final int CREATED = 201;
+
+    List<Route> createRoutes() {
+        return Stream.of(createProgramRoutes(), createEventRoutes(), createReportRoutes())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Route> createProgramRoutes() {
+        String path = "/programs/{programID}";
+        return List.of(
+                defineList(
+                        "/programs",
+                        "List programs",
+                        List.of("targets"),
+                        request -> store.listObjects(Type.TYPE_PROGRAM).stream()
+                                .filter(program -> matchesTargets(request, program))),
+                defineRoute("POST", "/programs", "Create a program (status 201)", request -> {
+                    Caller caller = getCaller(request);
+                    OpenAdrObject base = store.createBase(Type.TYPE_PROGRAM, caller);
+                    store.commitObject(caller, "create_program", reviseProgram(base, request));
+                    return store.getServedObject(Type.TYPE_PROGRAM, base.getId());
+                }),
+                defineRoute("GET", path, "Read a program", this::getProgram),
+                defineRoute(
+                        "PUT",
+                        path,
+                        "Replace a program",
+                        request -> store.commitObject(
+                                getCaller(request), "replace_program", reviseProgram(getProgram(request), request))),
+                defineRoute(
+                        "DELETE",
+                        path,
+                        "Delete a program that has no events",
+                        request -> store.commitObject(
+                                getCaller(request),
+                                "delete_program",
+                                store.reviseObject(getProgram(request)).setIsDeleted(true))));
+    }
+
+    private List<Route> createEventRoutes() {
+        String path = "/events/{eventID}";
+        return List.of(
+                defineList(
+                        "/events",
+                        "List events",
+                        List.of("programID", "targets", "active"),
+                        request -> events.streamEvents(request.getBooleanQueryParameter("active"))
+                                .filter(event -> matchesParameter(request, "programID", event.getParentId())
+                                        && matchesTargets(request, event))),
+                defineEventRoute(
+                        "POST",
+                        "/events",
+                        "Create an event (status 201)",
+                        request -> events.createEvent(getCaller(request), readDocument(request))),
+                defineEventRoute(
+                        "GET", path, "Read an event", request -> events.getEvent(request.getPathParameter("eventID"))),
+                defineEventRoute(
+                        "PUT",
+                        path,
+                        "Amend or cancel an event",
+                        request -> events.replaceEvent(
+                                request.getPrincipal().name(),
+                                request.getPathParameter("eventID"),
+                                readDocument(request))),
+                defineEventRoute(
+                        "DELETE",
+                        path,
+                        "Cancel and delete an event",
+                        request -> events.cancelEvent(
+                                request.getPrincipal().name(),
+                                request.getPathParameter("eventID"),
+                                /* isDeleted= */ true)));
+    }
+
+    private List<Route> createReportRoutes() {
+        String path = "/reports/{reportID}";
+        return List.of(
+                defineList(
+                        "/reports",
+                        "List reports",
+                        List.of("programID", "eventID", "clientName"),
+                        request -> reports.streamReports(
+                                        event -> matchesParameter(request, "programID", event.getParentId())
+                                                && matchesParameter(request, "eventID", event.getId()))
+                                .filter(report -> matchesParameter(request, "clientName", report.getName()))),
+                defineRoute(
+                        "POST",
+                        "/reports",
+                        "Store a report (status 201)",
+                        request -> reports.createReport(getCaller(request), readDocument(request))),
+                defineRoute(
+                        "GET",
+                        path,
+                        "Read a report",
+                        request -> reports.getReport(request.getPathParameter("reportID"))),
+                defineRoute(
+                        "PUT",
+                        path,
+                        "Replace a report that the caller posted",
+                        request -> reports.replaceReport(
+                                getCaller(request), request.getPathParameter("reportID"), readDocument(request))),
+                defineRoute(
+                        "DELETE",
+                        path,
+                        "Delete a report that the caller posted",
+                        request -> reports.deleteReport(getCaller(request), request.getPathParameter("reportID"))));
+    }
+
+    private OpenAdrObject getProgram(Request request) {
+        return store.getServedObject(Type.TYPE_PROGRAM, request.getPathParameter("programID"));
+    }
+
+    private OpenAdrObject.Builder reviseProgram(OpenAdrObject base, Request request) throws IOException {
+        Program program = Documents.parseDocument(readDocument(request), Program.class);
+        return store.reviseObject(base).setName(program.programName()).setDocument(Documents.formatDocument(program));
+    }
+
+    /** OpenADR's objects have no field for the state of delivery, so headers carry it. */
+    private Route defineEventRoute(
+            String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
+        return defineRoute(method, path, summary, request -> {
+            OpenAdrObject event = handler.handleRequest(request);
+            request.setResponseHeader(
+                    "Gridshed-Revision", Integer.toString(event.getLink().getRevision()));
+            request.setResponseHeader(
+                    "Gridshed-Outcome", events.findPendingRegions(event).isEmpty() ? "acknowledged" : "pending");
+            request.setResponseHeader("Gridshed-Regions", String.join(",", events.findRegions(event)));
+            return event;
+        });
+    }
+
+    private static Route defineRoute(
+            String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
+        Route.Builder route = Route.define(
+                method, BASE_PATH + path, method.equals("GET") ? Role.VIEWER : Role.DISPATCHER, "OpenADR: " + summary);
+        if (method.equals("POST") || method.equals("PUT")) {
+            route.acceptJson(JsonNode.class);
+        }
+        return route.respondWithJson(JsonNode.class, request -> {
+            JsonNode response = Documents.renderObject(handler.handleRequest(request));
+            if (method.equals("POST")) {
+                request.setResponseStatus(CREATED);
+            }
+            return response;
+        });
+    }
+
+    private static Route defineList(
+            String path, String summary, List<String> filters, Function<Request, Stream<OpenAdrObject>> streamObjects) {
+        Route.Builder route = Route.define("GET", BASE_PATH + path, Role.VIEWER, "OpenADR: " + summary)
+                .addQueryParameter("skip", "The number of objects to leave out.")
+                .addQueryParameter("limit", "The most objects in the page: 0 to 50, by default 50.");
+        filters.forEach(name -> route.addQueryParameter(name, "A filter, as OpenADR 3.1 defines it."));
+        return route.respondWithJson(
+                JsonNode.class,
+                request -> Documents.MAPPER
+                        .createArrayNode()
+                        .addAll(streamObjects
+                                .apply(request)
+                                .skip(request.findIntegerQueryParameter("skip", 0, Integer.MAX_VALUE)
+                                        .orElse(0L))
+                                .limit(request.findIntegerQueryParameter("limit", 0, Documents.PAGE_SIZE)
+                                        .orElse((long) Documents.PAGE_SIZE))
+                                .map(Documents::renderObject)
+                                .toList()));
+    }
+
+    private static boolean matchesParameter(Request request, String name, String value) {
+        return request.findQueryParameter(name).map(value::equals).orElse(true);
+    }
+
+    private static boolean matchesTargets(Request request, OpenAdrObject object) {
+        List<String> targets = request.getQueryParameters("targets");
+        return targets.isEmpty()
+                || Streams.stream(Documents.readStoredDocument(object).path("targets"))
+                        .anyMatch(target -> targets.contains(target.asText()));
+    }
+
+    private static JsonNode readDocument(Request request) throws IOException {
+        return request.readJson(JsonNode.class);
+    }
+
+    private static Caller getCaller(Request request) {
+        return new Caller(request.getPrincipal().name(), request.getIdempotencyKey());
+    }
+}

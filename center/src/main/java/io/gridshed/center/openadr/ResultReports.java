@@ -1,0 +1,92 @@
+package io.gridshed.center.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.center.openadr.Messages.Interval;
+import io.gridshed.center.openadr.Messages.IntervalPeriod;
+import io.gridshed.center.openadr.Messages.PayloadDescriptor;
+import io.gridshed.center.openadr.Messages.Report;
+import io.gridshed.center.openadr.Messages.ReportResource;
+import io.gridshed.center.openadr.Messages.ValuesMap;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OpenAdrObject.Type;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersion;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Derives one report from each result version. Versions never change, so these reports need no storage.
+ *
+ * @param getVersions returns the result versions of a dispatch event, oldest first
+ */
+record ResultReports(String clientName, Function<String, List<ResultVersion>> getVersions) {
+    private static final int CONFIDENCE_PERCENT = 95;
+
+    /** Returns the reports on {@code event}. The identifier of each is also its {@code reportName}. */
+    List<OpenAdrObject> listReports(OpenAdrObject event) {
+        String eventId = event.hasOrigin() ? event.getOrigin().getRemoteId() : event.getId();
+        return event.getLink().getEventIdsList().stream()
+                .flatMap(dispatchEventId -> getVersions.apply(dispatchEventId).stream())
+                .map(version -> createReport(eventId, version))
+                .toList();
+    }
+
+    private OpenAdrObject createReport(String eventId, ResultVersion version) {
+        EventManifest manifest = version.event().manifest();
+        ResultTotals totals = manifest.totals();
+        String name = manifest.eventId() + "-v" + manifest.version();
+        var descriptor = new PayloadDescriptor(
+                Messages.REPORT_DESCRIPTOR,
+                "DELTA_USAGE",
+                "KWH",
+                /* currency= */ null,
+                "SUMMED",
+                Math.max(totals.shedHighWh() - totals.shedWh(), totals.shedWh() - totals.shedLowWh()) / 1000.0,
+                CONFIDENCE_PERCENT);
+        List<ValuesMap> payloads = List.of(
+                createPayload(descriptor.payloadType(), -totals.shedWh() / 1000.0),
+                createPayload("DATA_QUALITY", manifest.stage() == ResultStage.PROVISIONAL ? "ESTIMATED" : "OK"),
+                createPayload("GRIDSHED_RESULT_VERSION", manifest.version()),
+                createPayload("GRIDSHED_RESULT_STAGE", manifest.stage()),
+                createPayload("GRIDSHED_RESULT_HASH", version.event().hash()),
+                createPayload(
+                        "GRIDSHED_MISSING_REGION_COUNT",
+                        manifest.missingRegions().size()));
+        var resource =
+                new ReportResource("AGGREGATED_REPORT", getWindow(version), List.of(new Interval(0, null, payloads)));
+        return OpenAdrObject.newBuilder()
+                .setId(name)
+                .setType(Type.TYPE_REPORT)
+                .setDocument(Documents.formatDocument(
+                        new Report(eventId, clientName, name, List.of(descriptor), List.of(resource))))
+                .setCreatedMillis(manifest.publishedAt().toEpochMilli())
+                .setModifiedMillis(manifest.publishedAt().toEpochMilli())
+                .setName(clientName)
+                .setClientId(clientName)
+                .setParentId(eventId)
+                .build();
+    }
+
+    /** A region that cancelled locally has a shorter window than the others, so this spans them all. */
+    private static IntervalPeriod getWindow(ResultVersion version) {
+        Range<Instant> window = version.regions().stream()
+                .map(regional -> regional.manifest().parameters())
+                .map(parameters -> Range.closed(parameters.windowStart(), parameters.windowEnd()))
+                .reduce(Range::span)
+                .orElseThrow();
+        return new IntervalPeriod(
+                window.lowerEndpoint().toString(),
+                Duration.between(window.lowerEndpoint(), window.upperEndpoint()).toString(),
+                null);
+    }
+
+    private static ValuesMap createPayload(String type, Object value) {
+        return new ValuesMap(type, List.of(Mappers.JSON.<JsonNode>valueToTree(value)));
+    }
+}

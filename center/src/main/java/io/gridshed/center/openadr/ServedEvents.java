@@ -1,0 +1,166 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.openadr.Messages.Event;
+import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.center.service.Caller;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OpenAdrObject.Type;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The events that clients write to the center. Thread-safe. */
+final class ServedEvents {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private final CenterReplica replica;
+    private final ObjectStore store;
+    private final EventDispatcher dispatcher;
+    private final Duration deliveryTimeout;
+
+    ServedEvents(CenterReplica replica, ObjectStore store, EventDispatcher dispatcher, Duration deliveryTimeout) {
+        this.replica = replica;
+        this.store = store;
+        this.dispatcher = dispatcher;
+        this.deliveryTimeout = deliveryTimeout;
+    }
+
+    /** @param isActiveOnly leaves out the events that have ended or were cancelled */
+    Stream<OpenAdrObject> streamEvents(boolean isActiveOnly) {
+        long nowMillis = replica.getEpochMillis();
+        return store.listObjects(Type.TYPE_EVENT).stream()
+                .filter(event -> !event.hasOrigin() && isVisible(event))
+                .filter(event -> !isActiveOnly
+                        || StepPlanner.findStep(event.getLink().getStepsList(), nowMillis)
+                                .isPresent());
+    }
+
+    OpenAdrObject getEvent(String eventId) {
+        return store.findServedObject(Type.TYPE_EVENT, eventId)
+                .filter(this::isVisible)
+                .orElseThrow(() -> ObjectStore.createNotFound(Type.TYPE_EVENT, eventId));
+    }
+
+    /** Returns also while delivery is pending, because a client that repeated the request would create a second event. */
+    OpenAdrObject createEvent(Caller caller, JsonNode document) {
+        checkInput(
+                !Documents.isCancellation(document),
+                "A new event cannot start at 0001-01-01 with a duration of zero, which is a cancel");
+        Event event = Documents.parseDocument(document, Event.class);
+        OpenAdrObject base = store.createBase(Type.TYPE_EVENT, caller);
+        dispatcher.reviseEvent(caller, base, event, getProgram(event), base.getCreatedMillis());
+        return awaitDelivery(base.getId());
+    }
+
+    /** Amends or cancels. An unchanged document makes no revision, so repeating a request checks on its delivery. */
+    OpenAdrObject replaceEvent(String principal, String eventId, JsonNode document) {
+        if (Documents.isCancellation(document)) {
+            return cancelEvent(principal, eventId, /* isDeleted= */ false);
+        }
+        Event event = Documents.parseDocument(document, Event.class);
+        Program program = getProgram(event);
+        OpenAdrObject result = changeEvent(eventId, base -> {
+            if (base.getIsDeleted() && !isVisible(base)) {
+                throw ObjectStore.createNotFound(Type.TYPE_EVENT, eventId);
+            }
+            if (base.getLink().getIsCancelled() || !base.getDocument().equals(Documents.formatDocument(event))) {
+                long modifiedMillis = store.reviseObject(base).getModifiedMillis();
+                dispatcher.reviseEvent(ObjectStore.createCaller(principal), base, event, program, modifiedMillis);
+            }
+        });
+        if (dispatcher
+                .findActiveEvent(result.getLink())
+                .filter(EventDispatcher::isCancelledByOperator)
+                .isPresent()) {
+            throw ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
+        }
+        return result;
+    }
+
+    /** Succeeds, also when repeated, only once the cancel is in effect in every region. */
+    OpenAdrObject cancelEvent(String principal, String eventId, boolean isDeleted) {
+        return changeEvent(eventId, base -> {
+            if (!base.getLink().getIsCancelled() || (isDeleted && !base.getIsDeleted())) {
+                dispatcher.cancelEvent(ObjectStore.createCaller(principal), base, isDeleted);
+            }
+        });
+    }
+
+    /** Returns the regions that have yet to confirm the newest state of a dispatch event of {@code event}. */
+    Set<String> findPendingRegions(OpenAdrObject event) {
+        return replica.read(state -> findPendingRegions(state, event));
+    }
+
+    /** Returns the regions in which the active dispatch event of {@code event} runs. */
+    Set<String> findRegions(OpenAdrObject event) {
+        return new TreeSet<>(dispatcher
+                .findActiveEvent(event.getLink())
+                .map(active -> active.getSharesMap().keySet())
+                .orElse(Set.of()));
+    }
+
+    /** Runs {@code change} on the stored event, again if a step or another request came between, and awaits delivery. */
+    private OpenAdrObject changeEvent(String eventId, Consumer<OpenAdrObject> change) {
+        for (int attemptNumber = 1; ; attemptNumber++) {
+            OpenAdrObject base = store.getServedObject(Type.TYPE_EVENT, eventId);
+            try {
+                change.accept(base);
+                break;
+            } catch (ProblemException e) {
+                if (!e.getProblem().hasType(ProblemType.REFUSED)
+                        || attemptNumber == MAX_ATTEMPT_COUNT
+                        || store.getServedObject(Type.TYPE_EVENT, eventId).equals(base)) {
+                    throw e;
+                }
+            }
+        }
+        OpenAdrObject event = awaitDelivery(eventId);
+        Set<String> pendingRegions = findPendingRegions(event);
+        if (!pendingRegions.isEmpty()) {
+            throw ProblemType.PENDING.createException(
+                    "Not yet in effect in regions=%s. Delivery continues; repeat the request to check."
+                            .formatted(pendingRegions));
+        }
+        return event;
+    }
+
+    private OpenAdrObject awaitDelivery(String eventId) {
+        OpenAdrObject event = store.getServedObject(Type.TYPE_EVENT, eventId);
+        replica.awaitCondition(
+                deliveryTimeout, state -> findPendingRegions(state, event).isEmpty());
+        return event;
+    }
+
+    /** A deleted event disappears only when its cancel is in effect, because clients take absence for success. */
+    private boolean isVisible(OpenAdrObject event) {
+        return !event.getIsDeleted() || !findPendingRegions(event).isEmpty();
+    }
+
+    private Program getProgram(Event event) {
+        OpenAdrObject program = store.findServedObject(Type.TYPE_PROGRAM, event.programId())
+                .orElseThrow(() -> new InvalidInputException("programID=" + event.programId() + " does not exist"));
+        return Documents.parseDocument(Documents.readStoredDocument(program), Program.class);
+    }
+
+    private static Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
+        return event.getLink().getEventIdsList().stream()
+                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
+                .flatMap(record -> record.getSharesMap().entrySet().stream())
+                .filter(share -> EventTable.isUndelivered(share.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

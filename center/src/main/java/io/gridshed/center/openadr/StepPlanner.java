@@ -1,0 +1,200 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.api.operator.Checks.checkInput;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.google.common.base.Ascii;
+import io.gridshed.center.openadr.Messages.Event;
+import io.gridshed.center.openadr.Messages.Interval;
+import io.gridshed.center.openadr.Messages.IntervalPeriod;
+import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.center.openadr.Messages.ValuesMap;
+import io.gridshed.center.openadr.OpenAdrSettings.ProgramSettings;
+import io.gridshed.center.openadr.OpenAdrSettings.ShedSign;
+import io.gridshed.core.center.proto.TargetStep;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Turns the intervals of an event into contiguous steps of a target. */
+final class StepPlanner {
+    /** Seven days in steps of five minutes. */
+    static final int MAX_STEP_COUNT = 2016;
+
+    /** The lowest target of a dispatch event. It stands in for a zero or a gap between two steps that shed. */
+    static final long MIN_WATTS = 1000;
+
+    private static final double MAX_KILOWATTS = 1e9;
+    private static final String UNITS = "KW";
+
+    /** Infinity is written {@code P9999Y}. Anything longer than this means the same. */
+    private static final long INFINITE_MILLIS = Duration.ofDays(36_500).toMillis();
+
+    private final Event event;
+    private final ProgramSettings settings;
+    private final IntervalPeriod defaultPeriod;
+    private final List<Interval> intervals;
+    private final long openEndedMillis;
+
+    StepPlanner(Event event, Program program, OpenAdrSettings settings) {
+        this.event = event;
+        this.settings = settings.getProgram(program.programName());
+        defaultPeriod = requireNonNullElse(event.intervalPeriod(), IntervalPeriod.EMPTY);
+        intervals = requireNonNullElse(event.intervals(), List.of());
+        openEndedMillis = settings.openEndedDuration().toMillis();
+        String payloadType = this.settings.payloadType();
+        checkInput(
+                intervals.stream().anyMatch(interval -> findPayload(interval).isPresent()),
+                "No interval has a payload of type=%s, which is the shed of programName='%s'"
+                        .formatted(payloadType, program.programName()));
+        String units = Stream.of(event.payloadDescriptors(), program.payloadDescriptors())
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .filter(descriptor -> descriptor.payloadType().equals(payloadType))
+                .flatMap(descriptor -> Stream.ofNullable(descriptor.units()))
+                .findFirst()
+                .orElse(UNITS);
+        checkInput(units.equals(UNITS), "units='%s' of payloadType=%s must be %s".formatted(units, payloadType, UNITS));
+    }
+
+    /** Returns whether the first interval starts "now". */
+    boolean isAnchored() {
+        return Times.isBeginningOfTime(getFirstStart());
+    }
+
+    /**
+     * Returns the steps from the first that sheds to the last; none if every value is zero.
+     *
+     * @param anchorMillis the time for which "now" stands
+     */
+    List<TargetStep> planSteps(long anchorMillis) {
+        List<TargetStep> cycle = planIntervals(anchorMillis);
+        if (cycle.isEmpty()) {
+            return cycle;
+        }
+        long startMillis = cycle.getFirst().getStartMillis();
+        long cycleEndMillis = cycle.getLast().getEndMillis();
+        // PT0S is the schema's default for the event's own duration, so it means "absent".
+        String duration = event.duration();
+        long endMillis = duration == null || Times.isZeroDuration(duration)
+                ? cycleEndMillis
+                : Times.addDuration(startMillis, duration);
+        if (endMillis - startMillis > INFINITE_MILLIS) {
+            endMillis = startMillis + openEndedMillis;
+        }
+        List<TargetStep> steps = new ArrayList<>();
+        for (int index = 0; ; index++) {
+            long offsetMillis = index / cycle.size() * (cycleEndMillis - startMillis);
+            TargetStep step = cycle.get(index % cycle.size());
+            if (step.getStartMillis() + offsetMillis >= endMillis) {
+                return steps;
+            }
+            checkStepCount(index + 1);
+            if (step.getWatts() > 0) {
+                appendStep(
+                        steps,
+                        step.getStartMillis() + offsetMillis,
+                        Math.min(endMillis, step.getEndMillis() + offsetMillis),
+                        Math.max(MIN_WATTS, step.getWatts()));
+            }
+        }
+    }
+
+    /** Returns the step in force at {@code timeMillis} or, before the start, the first. */
+    static Optional<TargetStep> findStep(List<TargetStep> steps, long timeMillis) {
+        return steps.stream().filter(step -> timeMillis < step.getEndMillis()).findFirst();
+    }
+
+    /** Returns one step per value. Several values divide their interval evenly. */
+    private List<TargetStep> planIntervals(long anchorMillis) {
+        List<TargetStep> steps = new ArrayList<>();
+        long previousEndMillis = isAnchored()
+                ? anchorMillis
+                : Times.parseTime("start", getFirstStart()).toEpochMilli();
+        checkStepCount(intervals.size());
+        for (Interval interval : intervals) {
+            IntervalPeriod period = requireNonNullElse(interval.intervalPeriod(), IntervalPeriod.EMPTY);
+            String start = period.start();
+            long startMillis = start == null || Times.isBeginningOfTime(start)
+                    ? previousEndMillis
+                    : Times.parseTime("start", start).toEpochMilli();
+            checkInput(
+                    startMillis >= previousEndMillis,
+                    "The interval with id=%d starts before the previous one ends".formatted(interval.id()));
+            String duration = period.duration() == null ? defaultPeriod.duration() : period.duration();
+            checkInput(
+                    duration != null,
+                    "Neither the event nor the interval with id=%d has an intervalPeriod.duration"
+                            .formatted(interval.id()));
+            previousEndMillis = Times.addDuration(startMillis, requireNonNull(duration));
+            List<JsonNode> values = findPayload(interval).map(ValuesMap::values).orElse(List.of(IntNode.valueOf(0)));
+            checkInput(!values.isEmpty(), "The interval with id=%d has no values".formatted(interval.id()));
+            checkStepCount(steps.size() + values.size());
+            long lengthMillis = previousEndMillis - startMillis;
+            for (int index = 0; index < values.size(); index++) {
+                steps.add(createStep(
+                        startMillis + Math.round((double) lengthMillis * index / values.size()),
+                        startMillis + Math.round((double) lengthMillis * (index + 1) / values.size()),
+                        toWatts(interval, values.get(index))));
+            }
+        }
+        steps.removeIf(step -> step.getStartMillis() == step.getEndMillis());
+        return steps;
+    }
+
+    private String getFirstStart() {
+        String ownStart = requireNonNullElse(intervals.getFirst().intervalPeriod(), IntervalPeriod.EMPTY)
+                .start();
+        String start = (ownStart == null || Times.isBeginningOfTime(ownStart)) && defaultPeriod.start() != null
+                ? defaultPeriod.start()
+                : ownStart;
+        checkInput(start != null, "Neither the event nor its first interval has an intervalPeriod.start");
+        return requireNonNull(start);
+    }
+
+    private Optional<ValuesMap> findPayload(Interval interval) {
+        List<ValuesMap> payloads = interval.payloads().stream()
+                .filter(payload -> payload.type().equals(settings.payloadType()))
+                .toList();
+        checkInput(
+                payloads.size() <= 1,
+                "The interval with id=%d has several payloads of type=%s"
+                        .formatted(interval.id(), settings.payloadType()));
+        return payloads.stream().findFirst();
+    }
+
+    private long toWatts(Interval interval, JsonNode value) {
+        boolean isPositive = settings.shedSign() == ShedSign.POSITIVE;
+        double kilowatts = isPositive ? value.doubleValue() : -value.doubleValue();
+        checkInput(
+                value.isNumber() && kilowatts >= 0 && kilowatts <= MAX_KILOWATTS,
+                "The interval with id=%d has the value %s, but this program's shed is a number from 0 to %s1e9"
+                        .formatted(interval.id(), Ascii.truncate(value.toString(), 80, "..."), isPositive ? "" : "-"));
+        return Math.round(kilowatts * 1000);
+    }
+
+    private static void appendStep(List<TargetStep> steps, long startMillis, long endMillis, long watts) {
+        if (!steps.isEmpty() && steps.getLast().getEndMillis() < startMillis) {
+            steps.add(createStep(steps.getLast().getEndMillis(), startMillis, MIN_WATTS));
+        }
+        steps.add(createStep(startMillis, endMillis, watts));
+    }
+
+    private static TargetStep createStep(long startMillis, long endMillis, long watts) {
+        return TargetStep.newBuilder()
+                .setStartMillis(startMillis)
+                .setEndMillis(endMillis)
+                .setWatts(watts)
+                .build();
+    }
+
+    private static void checkStepCount(int stepCount) {
+        checkInput(stepCount <= MAX_STEP_COUNT, "An event may have at most " + MAX_STEP_COUNT + " steps");
+    }
+}

@@ -1,0 +1,92 @@
+package io.gridshed.center.openadr;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.Checks;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.Period;
+import java.time.ZoneOffset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** OpenADR's notation for times and durations. */
+final class Times {
+    /** Stands for "now" or, with a duration of zero, for a cancel. */
+    static final String BEGINNING_OF_TIME = "0001-01-01T00:00:00Z";
+
+    static final String ZERO_DURATION = "PT0S";
+
+    private static final Pattern BEGINNING =
+            Pattern.compile("0001-01-01(T00:00:00(\\.0+)?(Z|[+-]00:00)?)?", Pattern.CASE_INSENSITIVE);
+
+    /** {@link Duration} has no years, months or weeks, and {@link Period} has no time, so each parses one part. */
+    private static final Pattern DURATION = Pattern.compile("P(?=\\d|T\\d)"
+            + "(?<date>(\\d{1,5}Y)?(\\d{1,6}M)?(\\d{1,7}[DW])?)"
+            + "(?<time>T(?=\\d)(\\d{1,9}H)?(\\d{1,10}M)?(\\d{1,12}(\\.\\d{1,9})?S)?)?");
+
+    private Times() {}
+
+    static boolean isBeginningOfTime(@Nullable String time) {
+        return time != null && BEGINNING.matcher(time).matches();
+    }
+
+    static boolean isZeroDuration(@Nullable String duration) {
+        return duration != null
+                && DURATION.matcher(duration).matches()
+                && CharMatcher.inRange('1', '9').matchesNoneOf(duration);
+    }
+
+    /** Returns {@code time} as RFC 3339 in UTC, which the short forms of the beginning of time are not. */
+    static String normalizeTime(String field, String time) {
+        return isBeginningOfTime(time)
+                ? BEGINNING_OF_TIME
+                : parseTime(field, time).toString();
+    }
+
+    static Instant parseTime(String field, String time) {
+        try {
+            Instant instant = OffsetDateTime.parse(time).toInstant();
+            int year = instant.atOffset(ZoneOffset.UTC).getYear();
+            Checks.checkInput(year >= 1 && year <= 9999, field + "=" + time + " must be in the years 1 to 9999");
+            return instant;
+        } catch (DateTimeException e) {
+            throw new InvalidInputException(
+                    "%s='%s' must be an RFC 3339 time with a UTC offset"
+                            .formatted(field, Ascii.truncate(time, 80, "...")),
+                    e);
+        }
+    }
+
+    static void checkDuration(String field, @Nullable String duration) {
+        if (duration != null) {
+            matchDuration(field, duration);
+        }
+    }
+
+    /** Counts years, months and days on the UTC calendar. */
+    static long addDuration(long startMillis, String duration) {
+        Matcher parts = matchDuration("duration", duration);
+        OffsetDateTime end = Instant.ofEpochMilli(startMillis).atOffset(ZoneOffset.UTC);
+        if (!parts.group("date").isEmpty()) {
+            end = end.plus(Period.parse("P" + parts.group("date")));
+        }
+        if (parts.group("time") != null) {
+            end = end.plus(Duration.parse("P" + parts.group("time")));
+        }
+        return end.toInstant().toEpochMilli();
+    }
+
+    private static Matcher matchDuration(String field, String duration) {
+        Matcher parts = DURATION.matcher(duration);
+        if (!parts.matches()) {
+            throw new InvalidInputException("%s='%s' must be a non-negative ISO 8601 duration, such as PT1H"
+                    .formatted(field, Ascii.truncate(duration, 80, "...")));
+        }
+        return parts;
+    }
+}

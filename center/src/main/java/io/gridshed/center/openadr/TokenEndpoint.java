@@ -1,0 +1,139 @@
+package io.gridshed.center.openadr;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
+import io.gridshed.api.auth.Authenticator;
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The OAuth2 client credentials grant (RFC 6749, section 4.4). A client's secret is an operator token and its
+ * identifier is that token's principal. An access token keeps the secret's {@code token_id}, so one revocation ends both.
+ */
+final class TokenEndpoint {
+    private static final String TOKEN_PATH = OpenAdrRoutes.BASE_PATH + "/auth/token";
+    private static final String BASIC_PREFIX = "Basic ";
+    private static final Duration LIFETIME = Duration.ofHours(1);
+    private static final int MAX_BODY_BYTES = 16 << 10;
+    private static final List<String> READ_SCOPES = List.of("read_all", "read_targets", "read_ven_objects");
+    private static final List<String> WRITE_SCOPES = List.of("write_programs", "write_events", "write_reports");
+
+    private final NodeContext context;
+    private final TokenAuthority authority;
+    private final Authenticator authenticator;
+
+    TokenEndpoint(NodeContext context, Predicate<String> isTokenRevoked) {
+        this.context = context;
+        authority = new TokenAuthority(context.secrets().readTokenSecret());
+        authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
+    }
+
+    List<Route> createRoutes() {
+        return List.of(
+                Route.define("GET", OpenAdrRoutes.BASE_PATH + "/auth/server", null, "OpenADR: Find the token endpoint")
+                        .respondWithJson(
+                                JsonNode.class,
+                                _ -> Documents.MAPPER
+                                        .createObjectNode()
+                                        .put("tokenURL", context.node().getOperatorUri() + TOKEN_PATH)),
+                Route.define("POST", TOKEN_PATH, null, "OpenADR: Exchange client credentials for an access token")
+                        .acceptStream(Forms.MEDIA_TYPE, MAX_BODY_BYTES)
+                        .respondWithJson(JsonNode.class, this::handleRequest));
+    }
+
+    private JsonNode handleRequest(Request request) throws IOException {
+        Map<String, String> form;
+        try {
+            form = new HashMap<>(Forms.parseForm(new String(request.openBody().readAllBytes(), UTF_8)));
+            request.findHeader("Authorization")
+                    .filter(header -> header.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length()))
+                    .ifPresent(header -> addBasicCredentials(
+                            form, header.substring(BASIC_PREFIX.length()).strip()));
+        } catch (IllegalArgumentException _) {
+            return createError(
+                    request,
+                    400,
+                    "invalid_request",
+                    "The form or the Authorization header is malformed, or repeats a parameter");
+        }
+        String grantType = form.get("grant_type");
+        if (!"client_credentials".equals(grantType)) {
+            return createError(
+                    request,
+                    400,
+                    grantType == null ? "invalid_request" : "unsupported_grant_type",
+                    "grant_type must be client_credentials");
+        }
+        Optional<Principal> client = authenticator
+                .authenticate(form.getOrDefault("client_secret", ""))
+                .filter(principal -> principal.name().equals(form.get("client_id")));
+        if (client.isEmpty()) {
+            request.setResponseHeader("WWW-Authenticate", "Basic realm=\"gridshed\"");
+            return createError(
+                    request, 401, "invalid_client", "client_secret must be a valid token, and client_id its principal");
+        }
+        return issueToken(
+                request, client.get(), Splitter.on(' ').omitEmptyStrings().splitToList(form.getOrDefault("scope", "")));
+    }
+
+    /** Grants the lowest role that covers {@code requestedScopes}, and never more than that of a dispatcher. */
+    private JsonNode issueToken(Request request, Principal client, List<String> requestedScopes) {
+        boolean canWrite = client.role().includes(Role.DISPATCHER);
+        boolean requestsWrite = requestedScopes.stream().anyMatch(WRITE_SCOPES::contains);
+        if (requestsWrite && !canWrite) {
+            return createError(request, 400, "invalid_scope", "A write scope requires a token with role=dispatcher");
+        }
+        Role role = requestsWrite || (requestedScopes.isEmpty() && canWrite) ? Role.DISPATCHER : Role.VIEWER;
+        Instant now = Instant.ofEpochMilli(context.timeSource().getEpochMillis());
+        Instant expiresAt = Comparators.min(now.plus(LIFETIME), requireNonNullElse(client.expiresAt(), Instant.MAX));
+        List<String> supportedScopes =
+                Stream.concat(READ_SCOPES.stream(), WRITE_SCOPES.stream()).toList();
+        ObjectNode response = Documents.MAPPER
+                .createObjectNode()
+                .put(
+                        "access_token",
+                        authority.issueToken(new Principal(client.tokenId(), client.name(), role, expiresAt)))
+                .put("token_type", "Bearer")
+                .put("expires_in", Duration.between(now, expiresAt).toSeconds());
+        // RFC 6749 requires the member only when a requested scope was not granted.
+        if (!supportedScopes.containsAll(requestedScopes)) {
+            response.put("scope", String.join(" ", role == Role.VIEWER ? READ_SCOPES : supportedScopes));
+        }
+        return response;
+    }
+
+    private static void addBasicCredentials(Map<String, String> form, String encoded) {
+        String credentials = new String(Base64.getDecoder().decode(encoded), UTF_8);
+        // A principal may contain a colon, which not every client escapes. A token contains none.
+        int separatorIndex = credentials.lastIndexOf(':');
+        checkArgument(separatorIndex >= 0, "The credentials have no colon");
+        form.put("client_id", URLDecoder.decode(credentials.substring(0, separatorIndex), UTF_8));
+        form.put("client_secret", URLDecoder.decode(credentials.substring(separatorIndex + 1), UTF_8));
+    }
+
+    private static JsonNode createError(Request request, int statusCode, String error, String description) {
+        request.setResponseStatus(statusCode);
+        return Documents.MAPPER.createObjectNode().put("error", error).put("error_description", description);
+    }
+}

@@ -1,0 +1,168 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.center.openadr.TestCenter.START;
+import static io.gridshed.center.openadr.TestCenter.createCancelDocument;
+import static io.gridshed.center.openadr.TestCenter.createEventDocument;
+import static io.gridshed.center.openadr.TestCenter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.ResultStage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PollingTest {
+    private static final String EVENT_ID = RegionViews.deriveId("oe-", "iso/e1");
+
+    private final Closer closer = Closer.create();
+
+    @TempDir
+    private Path directory;
+
+    /** Another Gridshed. The mock uses its certificate. */
+    private TestCenter upstream;
+
+    private MockVtn server;
+
+    @BeforeEach
+    void startServers() throws IOException {
+        upstream = closer.register(new TestCenter(directory.resolve("upstream"), "client_name: upstream"));
+        server = closer.register(new MockVtn(upstream.context.secrets()));
+    }
+
+    @AfterEach
+    void stopAll() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void followsAnotherGridshedFromCreationToReport() throws IOException {
+        String programId = upstream.createProgram("emergency");
+        TestCenter center = startCenter(upstream.getBaseUrl());
+
+        String remoteId = upstream.sendRequest("POST", "/events", createEventDocument(programId, "0001-01-01", 500))
+                .getId();
+        String eventId = RegionViews.deriveId("oe-", "iso/" + remoteId);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 500_000);
+        upstream.sendRequest("PUT", "/events/" + remoteId, createEventDocument(programId, "0001-01-01", 700));
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 700_000);
+        upstream.sendRequest("DELETE", "/events/" + remoteId, "");
+        center.awaitEvent(eventId, EventSpec::getIsCancelled);
+        center.publishResult(eventId, ResultStage.FINAL, 1000);
+
+        waitUntil()
+                .until(() ->
+                        upstream.sendGet("/reports?clientName=gridshed").body().size() == 1);
+        assertThat(center.sendGet("/events").body()).isEmpty();
+    }
+
+    @Test
+    void cancelsOnlyWhenTheServerDeniesTheIdentifier() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        server.unlistedIds.add("e1");
+        server.accessToken = "second";
+        center.awaitRun("poll", "success");
+        server.failingPrefix = "GET /events/";
+        center.awaitRun("poll", "failure");
+        server.events.clear();
+        center.awaitRun("poll", "failure");
+        assertThat(listActions(center)).containsExactly("openadr_create_event");
+
+        center.failOver();
+        server.failingPrefix = "none";
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @Test
+    void findsAnEventOnTheSecondPageBehindDefectiveAndEndedOnes() throws IOException {
+        for (int number = 0; number < 50; number++) {
+            server.putEvent(
+                    "a" + number,
+                    START.minusSeconds(600),
+                    createEventDocument("p1", "0001-01-01", number < 2 ? -1 : 1));
+        }
+        server.putEvent("e1", START, createEventDocument("p1", "0001-01-01T00:00:00", 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.awaitRun("poll", "success");
+
+        assertThat(listActions(center)).containsExactly("openadr_create_event");
+        assertThat(center.context
+                        .metrics()
+                        .get("gridshed.openadr.refused.events")
+                        .gauge()
+                        .value())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void ignoresAStaleRevisionAndObeysACancelWithDefects() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        server.putEvent("e1", START.minusSeconds(1), createEventDocument("p1", START, 900));
+        center.awaitRun("poll", "success");
+        server.putEvent("e1", START, createCancelDocument("p1").put("intervals", "defective"));
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+        server.putEvent("e1", START.plusSeconds(1), createEventDocument("p1", START, 800));
+        center.awaitRun("poll", "success");
+
+        assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_cancel_event");
+    }
+
+    @Test
+    void postsEachResultVersionOnceDespiteLostResponsesAndAFailover() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        server.failingPrefix = "POST /reports";
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        center.publishResult(EVENT_ID, ResultStage.PROVISIONAL, 1000);
+        waitUntil().until(() -> listActions(center).contains("openadr_send_report"));
+        center.failOver();
+        center.publishResult(EVENT_ID, ResultStage.FINAL, 2000);
+        waitUntil().until(() -> Collections.frequency(listActions(center), "openadr_send_report") == 2);
+
+        assertThat(server.reports)
+                .extracting(report -> report.get("eventID").asText() + " "
+                        + report.get("reportName").asText())
+                .containsExactly("e1 " + EVENT_ID + "-v1", "e1 " + EVENT_ID + "-v2");
+    }
+
+    private TestCenter startCenter(String url) throws IOException {
+        ClusterSecrets secrets = upstream.context.secrets();
+        return closer.register(new TestCenter(directory.resolve("center"), """
+                servers:
+                  iso:
+                    url: %s
+                    client_id: admin
+                    client_secret_file: %s
+                    ca_file: %s
+                    program_names: [emergency]
+                    poll_interval: PT0.1S
+                """.formatted(
+                        url, secrets.getAdministratorTokenFile(), secrets.getAuthorityCertificateFile())));
+    }
+
+    private static List<String> listActions(TestCenter center) {
+        return center.services.audit().listEntries(new PageRequest(null, 100), false).items().stream()
+                .map(AuditEntry::action)
+                .toList();
+    }
+}

@@ -1,0 +1,257 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.center.openadr.TestCenter.START;
+import static io.gridshed.center.openadr.TestCenter.createCancelDocument;
+import static io.gridshed.center.openadr.TestCenter.createEventDocument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.TokenDetails;
+import io.gridshed.api.operator.TokenRequest;
+import io.gridshed.center.openadr.TestCenter.Response;
+import io.gridshed.center.service.Caller;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.ResultStage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerTest {
+    private static final String NOW = "0001-01-01";
+
+    private TestCenter center;
+    private String programId;
+
+    @BeforeEach
+    void startCenter(@TempDir Path directory) throws IOException {
+        center = new TestCenter(directory, "programs: {negative: {shed_sign: negative, confirm: true}}");
+        programId = center.createProgram("emergency");
+    }
+
+    @AfterEach
+    void stopCenter() throws IOException {
+        center.close();
+    }
+
+    @Test
+    void numbersAmendmentsAndKeepsTheMeaningOfNow() {
+        String eventId = createEvent(NOW, 500);
+        assertThat(center.awaitEvent(eventId, _ -> true).getTargetWatts()).isEqualTo(500_000);
+        center.advanceMinutes(5);
+
+        Response amended = replaceEvent(eventId, createEventDocument(programId, NOW, 300, 400));
+        Response repeated = replaceEvent(eventId, createEventDocument(programId, NOW, 300, 400));
+
+        assertThat(amended.getHeader("Gridshed-Revision")).isEqualTo("2");
+        assertThat(repeated.body()).isEqualTo(amended.body());
+        assertThat(amended.body().at("/intervalPeriod/start").asText()).isEqualTo("0001-01-01T00:00:00Z");
+        EventSpec spec = center.region.events.get(eventId);
+        assertThat(spec.getTargetWatts()).isEqualTo(300_000);
+        assertThat(spec.getEndMillis()).isEqualTo(START.plusSeconds(1200).toEpochMilli());
+    }
+
+    @Test
+    void appliesTheNextStepAfterAFailover() throws IOException {
+        String eventId = createEvent(START, 500, 800, 200);
+        center.advanceMinutes(10);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 800_000);
+
+        center.failOver();
+        center.advanceMinutes(10);
+
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 200_000);
+        assertThat(center.sendGet("/events/" + eventId).getHeader("Gridshed-Revision"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void answersNoPendingCancelAsASuccess() throws IOException {
+        String eventId = createEvent(NOW, 500);
+        String path = "/events/" + eventId;
+        center.awaitEvent(eventId, _ -> true);
+        center.region.isReachable = false;
+
+        assertThat(center.sendRequest("PUT", path, createCancelDocument(programId))
+                        .status())
+                .isEqualTo(503);
+        assertThat(center.sendRequest("DELETE", path, "").body().get("detail").asText())
+                .contains("regions=[north]");
+        assertThat(center.sendRequest("DELETE", path, "").status()).isEqualTo(503);
+        assertThat(center.sendGet(path).getHeader("Gridshed-Outcome")).isEqualTo("pending");
+        assertThat(Documents.isCancellation(center.sendGet(path).body())).isTrue();
+
+        center.region.isReachable = true;
+        center.failOver();
+        assertThat(center.sendUntilDelivered("DELETE", path, "").status()).isEqualTo(200);
+        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        assertThat(center.sendGet(path).status()).isEqualTo(404);
+        assertThat(center.sendGet("/events").body()).isEmpty();
+    }
+
+    @Test
+    void revivesNoCancelledEvent() {
+        String cancelledId = createEvent(NOW, 500);
+        String overriddenId = createEvent(NOW, 500, 600);
+        assertThat(replaceEvent(cancelledId, createCancelDocument(programId)).status())
+                .isEqualTo(200);
+        center.services.events().cancelEvent(new Caller("admin", "cancel"), overriddenId, CancelRequest.IMMEDIATE);
+        center.awaitEvent(overriddenId, EventSpec::getIsCancelled);
+
+        assertThat(replaceEvent(cancelledId, createEventDocument(programId, NOW, 500))
+                        .status())
+                .isEqualTo(409);
+        assertThat(replaceEvent(overriddenId, createEventDocument(programId, START.plusSeconds(60), 1))
+                        .status())
+                .isEqualTo(409);
+        assertThat(center.region.events.values()).hasSize(2).allMatch(EventSpec::getIsCancelled);
+    }
+
+    @Test
+    void replacesTheDispatchEventWhenTheStartMoves() {
+        String eventId = createEvent(START.plusSeconds(3600), 500);
+
+        replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(1800), 500));
+
+        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        assertThat(center.region.events.get(eventId + "-2").getStartMillis())
+                .isEqualTo(START.plusSeconds(1800).toEpochMilli());
+    }
+
+    @Test
+    void restoresGraduallyWhenAnAmendmentEndsTheEvent() {
+        String eventId = createEvent(START, 500, 500);
+        center.advanceMinutes(15);
+
+        replaceEvent(eventId, createEventDocument(programId, START, 500));
+
+        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isEqualTo(120_000);
+    }
+
+    @Test
+    void guardsLaterStepsAndStoresNothingThatItRefuses() {
+        String eventId = createEvent(NOW, 500);
+        JsonNode stored = center.sendGet("/events").body();
+
+        assertThat(center.sendRequest("POST", "/events", createEventDocument(programId, NOW, 500, 9000))
+                        .status())
+                .isEqualTo(409);
+        assertThat(replaceEvent(eventId, createEventDocument(programId, NOW, 500, 9000))
+                        .status())
+                .isEqualTo(409);
+        assertThat(replaceEvent(eventId, createEventDocument(programId, NOW, -500))
+                        .status())
+                .isEqualTo(400);
+        for (Object document : List.of(
+                "[]",
+                "{",
+                "null",
+                createCancelDocument(programId),
+                createEventDocument("absent", NOW, 1),
+                createEventDocument(programId, START.minusSeconds(600), 1))) {
+            assertThat(center.sendRequest("POST", "/events", document).status())
+                    .as("%s", document)
+                    .isEqualTo(400);
+        }
+        assertThat(center.sendRequest("DELETE", "/programs/" + programId, "").status())
+                .isEqualTo(409);
+        assertThat(center.sendRequest("POST", "/programs", "{\"programName\": \"emergency\"}")
+                        .status())
+                .isEqualTo(409);
+        assertThat(center.sendGet("/events").body()).isEqualTo(stored);
+
+        programId = center.createProgram("negative");
+        center.awaitEvent(createEvent(NOW, -9000), spec -> spec.getTargetWatts() == 9_000_000);
+    }
+
+    @Test
+    void createsOneEventPerIdempotencyKeyAndListsInPagesOfFifty() {
+        for (int number = 0; number < 53; number++) {
+            center.sendRequest(
+                            "POST",
+                            "/events",
+                            createEventDocument(programId, NOW, 1),
+                            "Idempotency-Key",
+                            "key-" + number % 51)
+                    .getId();
+        }
+
+        assertThat(center.sendGet("/events?programID=" + programId).body()).hasSize(50);
+        assertThat(center.sendGet("/events?skip=50&active=true").body()).hasSize(1);
+        assertThat(center.sendGet("/events?limit=51").status()).isEqualTo(400);
+        center.advanceMinutes(10);
+        assertThat(center.sendGet("/events?active=true").body()).isEmpty();
+    }
+
+    @Test
+    void servesEachResultVersionAsAReportThatNobodyCanChange() {
+        String eventId = createEvent(NOW, 500);
+        center.publishResult(eventId, ResultStage.PROVISIONAL, 80_000);
+        center.publishResult(eventId, ResultStage.FINAL, 83_500);
+
+        JsonNode reports = center.sendGet("/reports?eventID=" + eventId).body();
+
+        assertThat(reports.findValuesAsText("reportName")).containsExactly(eventId + "-v1", eventId + "-v2");
+        assertThat(reports.at("/1/resources/0/intervals/0/payloads/0").toString())
+                .isEqualTo("{\"type\":\"DELTA_USAGE\",\"values\":[-83.5]}");
+        assertThat(center.sendGet("/reports/" + eventId + "-v1").body()).isEqualTo(reports.get(0));
+        assertThat(center.sendRequest("DELETE", "/reports/" + eventId + "-v1", "")
+                        .status())
+                .isEqualTo(403);
+        assertThat(center.sendRequest("POST", "/reports", reports.get(0)).status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void exchangesClientCredentialsForATokenThatExpiresAndCanBeRevoked() {
+        TokenDetails secret = center.services
+                .tokens()
+                .issueToken(new Caller("admin", "issue"), new TokenRequest("iso", Role.DISPATCHER, null));
+        String form = "grant_type=client_credentials&client_id=iso&client_secret=" + secret.token();
+        String basic = "Basic " + Base64.getEncoder().encodeToString(("iso:" + secret.token()).getBytes(UTF_8));
+        assertThat(requestToken(form + "x").status()).isEqualTo(401);
+        assertThat(requestToken(form.replace("=iso", "=other")).status()).isEqualTo(401);
+        assertThat(requestToken(form + "&client_id=iso").body().get("error").asText())
+                .isEqualTo("invalid_request");
+        assertThat(requestToken("grant_type=password").body().get("error").asText())
+                .isEqualTo("unsupported_grant_type");
+
+        Response reader = requestToken(form + "&scope=read_all");
+        Response writer =
+                center.sendRequest("POST", "/auth/token", "grant_type=client_credentials", "Authorization", basic);
+        assertThat(deleteAbsentEvent(reader)).isEqualTo(403);
+        assertThat(deleteAbsentEvent(writer)).isEqualTo(404);
+
+        center.advanceMinutes(60);
+        assertThat(deleteAbsentEvent(writer)).isEqualTo(401);
+        Response renewed = requestToken(form);
+        center.services.tokens().revokeToken(new Caller("admin", "revoke"), "initial", secret.tokenId());
+        assertThat(deleteAbsentEvent(renewed)).isEqualTo(401);
+    }
+
+    private Response requestToken(String form) {
+        return center.sendRequest("POST", "/auth/token", form, "Content-Type", Forms.MEDIA_TYPE);
+    }
+
+    private int deleteAbsentEvent(Response token) {
+        String authorization = "Bearer " + token.body().get("access_token").asText();
+        return center.sendRequest("DELETE", "/events/absent", "", "Authorization", authorization)
+                .status();
+    }
+
+    private String createEvent(Object start, double... kilowatts) {
+        return center.sendRequest("POST", "/events", createEventDocument(programId, start, kilowatts))
+                .getId();
+    }
+
+    private Response replaceEvent(String eventId, JsonNode document) {
+        return center.sendUntilDelivered("PUT", "/events/" + eventId, document);
+    }
+}

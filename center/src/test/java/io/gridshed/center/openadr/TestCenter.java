@@ -1,0 +1,279 @@
+package io.gridshed.center.openadr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.Closer;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.HttpServer;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.ScriptedRegion;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.replication.InMemoryLog;
+import io.micrometer.core.instrument.Counter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.awaitility.core.ConditionFactory;
+
+/** A center with its HTTPS server, on an in-memory log and a manual wall clock, and one scripted region of 1 MW. */
+final class TestCenter implements Closeable {
+    static final Instant START = Instant.parse("2030-07-01T12:00:00Z");
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    final ScriptedRegion region = new ScriptedRegion();
+    final ClusterDirectory directory;
+    final NodeContext context;
+    CenterServices services;
+
+    private final AtomicLong epochMillis = new AtomicLong(START.toEpochMilli());
+    private final Map<String, List<ResultVersion>> versionsByEventId = new ConcurrentHashMap<>();
+    private final Closer closer = Closer.create();
+    private final HttpClient http;
+    private Closer leader;
+    private InMemoryLog log;
+
+    record Response(int status, JsonNode body, HttpHeaders headers) {
+        String getId() {
+            assertThat(status).as("%s", body).isBetween(200, 201);
+            return body.get("id").asText();
+        }
+
+        String getHeader(String name) {
+            return headers.firstValue(name).orElseThrow();
+        }
+    }
+
+    /** @param settingsYaml the section {@code settings.openadr} */
+    TestCenter(Path dataDirectory, String settingsYaml) throws IOException {
+        directory = ClusterDirectory.at(dataDirectory);
+        ClusterConfig config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300)
+                .createConfigOnFreePorts()
+                .withSettings("openadr", Mappers.YAML.readTree(settingsYaml));
+        ClusterInitializer.initializeCluster(directory, config);
+        closer.register(RpcServer.start(config.getNode("north-1"), directory.getSecrets(), List.of(region))::close);
+        NodeContext opened = NodeContext.open(directory, "center-1");
+        closer.register(opened::close);
+        TimeSource clock = new TimeSource() {
+            @Override
+            public long getEpochMillis() {
+                return epochMillis.get();
+            }
+
+            @Override
+            public long getMonotonicNanos() {
+                return System.nanoTime();
+            }
+        };
+        context = new NodeContext(
+                config,
+                opened.node(),
+                opened.secrets(),
+                opened.dataDirectory(),
+                clock,
+                opened.channels(),
+                opened.metrics());
+        http = HttpClient.newBuilder()
+                .sslContext(KeyFiles.createClientContext(context.secrets().getAuthorityCertificateFile()))
+                .build();
+        closer.register(http::shutdownNow);
+        var stateMachine = new CenterStateMachine(new ResultVersionChains());
+        startLeader(stateMachine, new InMemoryLog(stateMachine));
+        closer.register(() -> leader.close());
+    }
+
+    static ConditionFactory waitUntil() {
+        return await().atMost(TIMEOUT).pollDelay(Duration.ZERO);
+    }
+
+    /** Returns an event with one interval of 10 minutes per value. */
+    static ObjectNode createEventDocument(String programId, Object start, double... kilowatts) {
+        ObjectNode event = Documents.MAPPER.createObjectNode().put("programID", programId);
+        event.putObject("intervalPeriod").put("start", start.toString()).put("duration", "P0Y0M0DT0H10M0S");
+        for (int index = 0; index < kilowatts.length; index++) {
+            event.withArrayProperty("intervals")
+                    .addObject()
+                    .put("id", index)
+                    .putArray("payloads")
+                    .addObject()
+                    .put("type", "DISPATCH_SETPOINT_RELATIVE")
+                    .putArray("values")
+                    .add(kilowatts[index]);
+        }
+        return event;
+    }
+
+    static ObjectNode createCancelDocument(String programId) {
+        ObjectNode event = Documents.MAPPER.createObjectNode().put("programID", programId);
+        event.putObject("intervalPeriod").put("start", "0001-01-01").put("duration", "PT0S");
+        return event;
+    }
+
+    void advanceMinutes(int minutes) {
+        epochMillis.addAndGet(minutes * 60_000L);
+    }
+
+    /** Stops the node, and starts a successor that has only a snapshot of its state. */
+    void failOver() throws IOException {
+        leader.close();
+        var successor = new CenterStateMachine(new ResultVersionChains());
+        startLeader(
+                successor, log.restoreInto(successor, Files.createTempDirectory(context.dataDirectory(), "snapshot")));
+    }
+
+    /** Waits until the region holds {@code eventId} in a state that satisfies {@code condition}. */
+    EventSpec awaitEvent(String eventId, Predicate<EventSpec> condition) {
+        return waitUntil().until(() -> region.events.get(eventId), spec -> spec != null && condition.test(spec));
+    }
+
+    /** Waits for one whole run of a background task that starts after this call. */
+    void awaitRun(String task, String result) {
+        Counter runs = context.metrics()
+                .get("gridshed.openadr.runs")
+                .tags("task", task, "result", result)
+                .counter();
+        double runCount = runs.count();
+        waitUntil().until(() -> runs.count() >= runCount + 2);
+    }
+
+    void publishResult(String eventId, ResultStage stage, long shedWh) {
+        List<ResultVersion> versions = versionsByEventId.computeIfAbsent(eventId, _ -> new CopyOnWriteArrayList<>());
+        int version = versions.size() + 1;
+        var totals = new ResultTotals(10, 10, shedWh, 0, shedWh - 500, shedWh + 500, 0, 0, 0, 0, Map.of());
+        var parameters = new VerificationParameters(
+                BaselineMethod.CONTROL_GROUP,
+                START,
+                START.plusSeconds(600),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                0,
+                150);
+        var regional = new RegionalManifest(
+                1,
+                eventId,
+                "north",
+                version,
+                "",
+                stage,
+                "",
+                START,
+                new RegionalManifest.Cut(1, 1),
+                parameters,
+                1,
+                "",
+                totals,
+                List.of());
+        var manifest = new EventManifest(
+                1, eventId, version, "", stage, "", START.plusSeconds(version), List.of(), List.of(), totals);
+        PrivateKey key = context.secrets().readResultsKey();
+        versions.add(new ResultVersion(
+                ResultEncoding.signManifest(manifest, key), List.of(ResultEncoding.signManifest(regional, key))));
+    }
+
+    String getBaseUrl() {
+        return context.node().getOperatorUri() + OpenAdrRoutes.BASE_PATH;
+    }
+
+    String createProgram(String name) {
+        return sendRequest("POST", "/programs", "{\"programName\": \"" + name + "\"}")
+                .getId();
+    }
+
+    /** Repeats a request while its delivery is pending, as a client does. */
+    Response sendUntilDelivered(String method, String path, Object body) {
+        return waitUntil().until(() -> sendRequest(method, path, body), response -> response.status() != 503);
+    }
+
+    Response sendRequest(String method, String path, Object body, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getBaseUrl() + path))
+                .header("Authorization", "Bearer " + context.secrets().readAdministratorToken())
+                .timeout(TIMEOUT)
+                .method(method, HttpRequest.BodyPublishers.ofString(body.toString()));
+        for (int index = 0; index < headers.length; index += 2) {
+            request.setHeader(headers[index], headers[index + 1]);
+        }
+        HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        try {
+            return new Response(response.statusCode(), Documents.MAPPER.readTree(response.body()), response.headers());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Response sendGet(String path) {
+        return sendRequest("GET", path, "");
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
+        log = newLog;
+        leader = Closer.create();
+        var replica = CenterReplica.create(stateMachine, log, context.timeSource(), List.of("north"));
+        var links = new RegionLinks(context, TIMEOUT);
+        leader.register(Reconciler.start(replica, links, Duration.ofHours(1))::close);
+        Duration deliveryTimeout = Duration.ofMillis(100);
+        var settings = new CenterSettings(
+                TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8));
+        services = CenterServices.create(context, settings, replica, links);
+        waitUntil().until(() -> services.regions().getRegionHealth("north").state() == ClusterHealth.RegionState.READY);
+        OpenAdr openAdr = OpenAdr.start(
+                context,
+                settings,
+                replica,
+                links,
+                services.tokens(),
+                eventId -> versionsByEventId.getOrDefault(eventId, List.of()));
+        leader.register(openAdr::close);
+        leader.register(
+                HttpServer.start(context, Map.of(), services.tokens()::isTokenRevoked, openAdr.getRoutes())::close);
+    }
+}
