@@ -23,7 +23,6 @@
     <dependency>
       <groupId>org.eclipse.californium</groupId>
       <artifactId>cf-oscore</artifactId>
-      <version>3.14.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -15,7 +15,6 @@ import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.time.Instant;
 
 /** Reads and writes OpenADR's JSON, whose keys are camelCase and in which an unknown key is ignored. */
@@ -75,7 +74,7 @@ final class Documents {
                         Instant.ofEpochMilli(object.getModifiedMillis()).toString())
                 .put("objectType", getTypeName(object.getType()));
         result.setAll(readStoredDocument(object));
-        if (object.getType() == Type.TYPE_REPORT) {
+        if (object.getType() == OpenAdrObject.Type.TYPE_REPORT) {
             result.put("clientID", object.getClientId());
         }
         if (object.getLink().getIsCancelled()) {
@@ -87,7 +86,7 @@ final class Documents {
     }
 
     /** Returns {@code PROGRAM}, {@code EVENT} or {@code REPORT}. */
-    static String getTypeName(Type type) {
+    static String getTypeName(OpenAdrObject.Type type) {
         return type.name().substring("TYPE_".length());
     }
 

@@ -19,7 +19,6 @@ import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import io.gridshed.core.center.proto.PolledOrigin;
 import java.io.IOException;
 import java.time.Duration;
@@ -77,7 +76,7 @@ final class EventPoller {
     void pollEvents() throws IOException {
         // Reading the stored events first fences a deposed leader: what it fetched applies only to the state that it
         // read.
-        Map<String, OpenAdrObject> storedEvents = store.listObjects(Type.TYPE_EVENT).stream()
+        Map<String, OpenAdrObject> storedEvents = store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> event.getOrigin().getServerName().equals(serverName))
                 .collect(Collectors.toMap(event -> event.getOrigin().getRemoteId(), event -> event));
         Map<String, JsonNode> programs = Maps.filterValues(
@@ -151,7 +150,7 @@ final class EventPoller {
                 throw e;
             }
             // A refusal because a step changed the stored event first is tried again at the next poll.
-            if (stored == null || store.listObjects(Type.TYPE_EVENT).contains(stored)) {
+            if (stored == null || store.listObjects(OpenAdrObject.Type.TYPE_EVENT).contains(stored)) {
                 recordFailure(
                         remoteId, new Failure(document, replica.getEpochMillis() + REFUSAL_RETRY_DELAY.toMillis()), e);
             }
@@ -195,7 +194,7 @@ final class EventPoller {
     private OpenAdrObject createBase(String remoteId) {
         return store
                 .createBase(
-                        Type.TYPE_EVENT,
+                        OpenAdrObject.Type.TYPE_EVENT,
                         RegionViews.deriveId("oe-", serverName + "/" + remoteId),
                         createCaller().principal())
                 .toBuilder()

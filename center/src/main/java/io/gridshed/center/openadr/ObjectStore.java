@@ -8,7 +8,6 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import io.gridshed.core.center.proto.OperatorRequest;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +25,7 @@ final class ObjectStore {
     }
 
     /** Returns an object that is not stored yet, as the base of its first change. */
-    OpenAdrObject createBase(Type type, String id, String principal) {
+    OpenAdrObject createBase(OpenAdrObject.Type type, String id, String principal) {
         return OpenAdrObject.newBuilder()
                 .setId(id)
                 .setType(type)
@@ -36,7 +35,7 @@ final class ObjectStore {
     }
 
     /** Returns the base for a new served object, whose identifier follows from the caller's idempotency key. */
-    OpenAdrObject createBase(Type type, Caller caller) {
+    OpenAdrObject createBase(OpenAdrObject.Type type, Caller caller) {
         String prefix = "o" + Ascii.toLowerCase(Documents.getTypeName(type).charAt(0)) + "-";
         return createBase(type, RegionViews.deriveId(prefix, caller.requestId()), caller.principal());
     }
@@ -53,21 +52,21 @@ final class ObjectStore {
     }
 
     /** Reads after a barrier. */
-    List<OpenAdrObject> listObjects(Type type) {
+    List<OpenAdrObject> listObjects(OpenAdrObject.Type type) {
         return replica.readCurrent(state -> state.getOpenAdr().listObjects(type));
     }
 
     /** Reads after a barrier. Finds tombstones, but no polled events. */
-    Optional<OpenAdrObject> findServedObject(Type type, String id) {
+    Optional<OpenAdrObject> findServedObject(OpenAdrObject.Type type, String id) {
         return replica.readCurrent(state -> state.getOpenAdr().findObject(type, id))
                 .filter(object -> !object.hasOrigin());
     }
 
-    OpenAdrObject getServedObject(Type type, String id) {
+    OpenAdrObject getServedObject(OpenAdrObject.Type type, String id) {
         return findServedObject(type, id).orElseThrow(() -> createNotFound(type, id));
     }
 
-    static ProblemException createNotFound(Type type, String id) {
+    static ProblemException createNotFound(OpenAdrObject.Type type, String id) {
         return ProblemType.NOT_FOUND.createException("%sID=%s does not exist"
                 .formatted(Ascii.toLowerCase(Documents.getTypeName(type)), Ascii.truncate(id, 128, "...")));
     }

@@ -13,7 +13,6 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.TokenService;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import io.gridshed.core.results.ResultVersion;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Tags;
@@ -124,7 +123,7 @@ public final class OpenAdr implements AutoCloseable {
 
     /** Needs no barrier: a step that was computed from an old state is refused. */
     private void applySteps() {
-        for (OpenAdrObject event : replica.read(state -> state.getOpenAdr().listObjects(Type.TYPE_EVENT))) {
+        for (OpenAdrObject event : replica.read(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
             try {
                 dispatcher.applyCurrentStep(event);
             } catch (ProblemException e) {

@@ -8,7 +8,6 @@ import io.gridshed.api.http.Route;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -33,13 +32,13 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         "/programs",
                         "List programs",
                         List.of("targets"),
-                        request -> store.listObjects(Type.TYPE_PROGRAM).stream()
+                        request -> store.listObjects(OpenAdrObject.Type.TYPE_PROGRAM).stream()
                                 .filter(program -> matchesTargets(request, program))),
                 defineRoute("POST", "/programs", "Create a program (status 201)", request -> {
                     Caller caller = getCaller(request);
-                    OpenAdrObject base = store.createBase(Type.TYPE_PROGRAM, caller);
+                    OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_PROGRAM, caller);
                     store.commitObject(caller, "create_program", reviseProgram(base, request));
-                    return store.getServedObject(Type.TYPE_PROGRAM, base.getId());
+                    return store.getServedObject(OpenAdrObject.Type.TYPE_PROGRAM, base.getId());
                 }),
                 defineRoute("GET", path, "Read a program", this::getProgram),
                 defineRoute(
@@ -128,7 +127,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
     }
 
     private OpenAdrObject getProgram(Request request) {
-        return store.getServedObject(Type.TYPE_PROGRAM, request.getPathParameter("programID"));
+        return store.getServedObject(OpenAdrObject.Type.TYPE_PROGRAM, request.getPathParameter("programID"));
     }
 
     private OpenAdrObject.Builder reviseProgram(OpenAdrObject base, Request request) throws IOException {

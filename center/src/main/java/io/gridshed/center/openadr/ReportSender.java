@@ -3,7 +3,6 @@ package io.gridshed.center.openadr;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultimap;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +17,7 @@ record ReportSender(String serverName, VtnClient client, ObjectStore store, Resu
     /** Sends at most one report per event, in the order of the versions. One event's failure does not hold up the others. */
     void sendReports() throws IOException {
         List<IOException> failures = new ArrayList<>();
-        for (OpenAdrObject event : store.listObjects(Type.TYPE_EVENT)) {
+        for (OpenAdrObject event : store.listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
             if (event.getOrigin().getServerName().equals(serverName)) {
                 Optional<OpenAdrObject> unsent = resultReports.listReports(event).stream()
                         .filter(report ->

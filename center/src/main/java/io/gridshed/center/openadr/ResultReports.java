@@ -10,7 +10,6 @@ import io.gridshed.center.openadr.Messages.Report;
 import io.gridshed.center.openadr.Messages.ReportResource;
 import io.gridshed.center.openadr.Messages.ValuesMap;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultTotals;
@@ -62,7 +61,7 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
                 new ReportResource("AGGREGATED_REPORT", getWindow(version), List.of(new Interval(0, null, payloads)));
         return OpenAdrObject.newBuilder()
                 .setId(name)
-                .setType(Type.TYPE_REPORT)
+                .setType(OpenAdrObject.Type.TYPE_REPORT)
                 .setDocument(Documents.formatDocument(
                         new Report(eventId, clientName, name, List.of(descriptor), List.of(resource))))
                 .setCreatedMillis(manifest.publishedAt().toEpochMilli())

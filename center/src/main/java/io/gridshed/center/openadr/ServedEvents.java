@@ -13,7 +13,6 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +40,7 @@ final class ServedEvents {
     /** @param isActiveOnly leaves out the events that have ended or were cancelled */
     Stream<OpenAdrObject> streamEvents(boolean isActiveOnly) {
         long nowMillis = replica.getEpochMillis();
-        return store.listObjects(Type.TYPE_EVENT).stream()
+        return store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> !event.hasOrigin() && isVisible(event))
                 .filter(event -> !isActiveOnly
                         || StepPlanner.findStep(event.getLink().getStepsList(), nowMillis)
@@ -49,9 +48,9 @@ final class ServedEvents {
     }
 
     OpenAdrObject getEvent(String eventId) {
-        return store.findServedObject(Type.TYPE_EVENT, eventId)
+        return store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
                 .filter(this::isVisible)
-                .orElseThrow(() -> ObjectStore.createNotFound(Type.TYPE_EVENT, eventId));
+                .orElseThrow(() -> ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_EVENT, eventId));
     }
 
     /** Returns also while delivery is pending, because a client that repeated the request would create a second event. */
@@ -60,7 +59,7 @@ final class ServedEvents {
                 !Documents.isCancellation(document),
                 "A new event cannot start at 0001-01-01 with a duration of zero, which is a cancel");
         Event event = Documents.parseDocument(document, Event.class);
-        OpenAdrObject base = store.createBase(Type.TYPE_EVENT, caller);
+        OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_EVENT, caller);
         dispatcher.reviseEvent(caller, base, event, getProgram(event), base.getCreatedMillis());
         return awaitDelivery(base.getId());
     }
@@ -74,7 +73,7 @@ final class ServedEvents {
         Program program = getProgram(event);
         OpenAdrObject result = changeEvent(eventId, base -> {
             if (base.getIsDeleted() && !isVisible(base)) {
-                throw ObjectStore.createNotFound(Type.TYPE_EVENT, eventId);
+                throw ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_EVENT, eventId);
             }
             if (base.getLink().getIsCancelled() || !base.getDocument().equals(Documents.formatDocument(event))) {
                 long modifiedMillis = store.reviseObject(base).getModifiedMillis();
@@ -115,14 +114,14 @@ final class ServedEvents {
     /** Runs {@code change} on the stored event, again if a step or another request came between, and awaits delivery. */
     private OpenAdrObject changeEvent(String eventId, Consumer<OpenAdrObject> change) {
         for (int attemptNumber = 1; ; attemptNumber++) {
-            OpenAdrObject base = store.getServedObject(Type.TYPE_EVENT, eventId);
+            OpenAdrObject base = store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId);
             try {
                 change.accept(base);
                 break;
             } catch (ProblemException e) {
                 if (!e.getProblem().hasType(ProblemType.REFUSED)
                         || attemptNumber == MAX_ATTEMPT_COUNT
-                        || store.getServedObject(Type.TYPE_EVENT, eventId).equals(base)) {
+                        || store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId).equals(base)) {
                     throw e;
                 }
             }
@@ -138,7 +137,7 @@ final class ServedEvents {
     }
 
     private OpenAdrObject awaitDelivery(String eventId) {
-        OpenAdrObject event = store.getServedObject(Type.TYPE_EVENT, eventId);
+        OpenAdrObject event = store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId);
         replica.awaitCondition(
                 deliveryTimeout, state -> findPendingRegions(state, event).isEmpty());
         return event;
@@ -150,7 +149,7 @@ final class ServedEvents {
     }
 
     private Program getProgram(Event event) {
-        OpenAdrObject program = store.findServedObject(Type.TYPE_PROGRAM, event.programId())
+        OpenAdrObject program = store.findServedObject(OpenAdrObject.Type.TYPE_PROGRAM, event.programId())
                 .orElseThrow(() -> new InvalidInputException("programID=" + event.programId() + " does not exist"));
         return Documents.parseDocument(Documents.readStoredDocument(program), Program.class);
     }

@@ -7,7 +7,6 @@ import io.gridshed.api.http.ProblemType;
 import io.gridshed.center.openadr.Messages.Report;
 import io.gridshed.center.service.Caller;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,27 +17,27 @@ import java.util.stream.Stream;
 record ServedReports(ObjectStore store, ResultReports resultReports) {
     /** Returns the reports on the served events that satisfy {@code eventFilter}, deleted ones too, oldest first. */
     Stream<OpenAdrObject> streamReports(Predicate<OpenAdrObject> eventFilter) {
-        Map<String, OpenAdrObject> events = store.listObjects(Type.TYPE_EVENT).stream()
+        Map<String, OpenAdrObject> events = store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> !event.hasOrigin() && eventFilter.test(event))
                 .collect(Collectors.toMap(OpenAdrObject::getId, event -> event));
         return Stream.concat(
                         events.values().stream().flatMap(event -> resultReports.listReports(event).stream()),
-                        store.listObjects(Type.TYPE_REPORT).stream()
+                        store.listObjects(OpenAdrObject.Type.TYPE_REPORT).stream()
                                 .filter(report -> events.containsKey(report.getParentId())))
                 .sorted(Comparator.comparingLong(OpenAdrObject::getCreatedMillis)
                         .thenComparing(OpenAdrObject::getId));
     }
 
     OpenAdrObject getReport(String reportId) {
-        return store.findServedObject(Type.TYPE_REPORT, reportId)
+        return store.findServedObject(OpenAdrObject.Type.TYPE_REPORT, reportId)
                 .or(() -> streamReports(event -> reportId.startsWith(event.getId()))
                         .filter(report -> report.getId().equals(reportId))
                         .findFirst())
-                .orElseThrow(() -> ObjectStore.createNotFound(Type.TYPE_REPORT, reportId));
+                .orElseThrow(() -> ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_REPORT, reportId));
     }
 
     OpenAdrObject createReport(Caller caller, JsonNode document) {
-        OpenAdrObject base = store.createBase(Type.TYPE_REPORT, caller);
+        OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_REPORT, caller);
         store.commitObject(caller, "create_report", reviseReport(base, document));
         return getReport(base.getId());
     }
@@ -67,7 +66,7 @@ record ServedReports(ObjectStore store, ResultReports resultReports) {
     private OpenAdrObject.Builder reviseReport(OpenAdrObject base, JsonNode document) {
         Report report = Documents.parseDocument(document, Report.class);
         checkInput(
-                store.findServedObject(Type.TYPE_EVENT, report.eventId()).isPresent(),
+                store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, report.eventId()).isPresent(),
                 "eventID=" + report.eventId() + " does not exist");
         checkInput(
                 !report.clientName().equals(resultReports.clientName()),

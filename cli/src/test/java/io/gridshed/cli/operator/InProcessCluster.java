@@ -32,26 +32,30 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine;
 
-/** A center and two regions of one real node each, in this process, with the CLI and curl as clients. */
-final class InProcessCluster implements Closeable {
-    static final Duration TIMEOUT = Duration.ofSeconds(90);
+/** A center and regions of one real node each, in this process, with the CLI and curl as clients. */
+public final class InProcessCluster implements Closeable {
+    public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    final ClusterDirectory directory;
+    public final ClusterDirectory directory;
     final ClusterConfig config;
     private final Path dataDirectory;
     private final Map<String, Closer> nodes = new LinkedHashMap<>();
 
-    record Output(int exitStatus, String out, String err) {
+    public record Output(int exitStatus, String out, String err) {
         JsonNode parseJson() throws IOException {
             return Mappers.JSON.readTree(out);
         }
     }
 
     InProcessCluster(Path dataDirectory) throws IOException {
+ this(dataDirectory, List.of("north", "south"), 300);
+}
+
+    public InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS) throws IOException {
         this.dataDirectory = dataDirectory;
         directory = ClusterDirectory.at(dataDirectory);
         ClusterConfig layout =
-                new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+                new ClusterLayout(regions, ZoneOffset.UTC, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
         // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
         JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
         config = new ClusterConfig(
@@ -85,7 +89,7 @@ final class InProcessCluster implements Closeable {
     }
 
     /** Runs {@code gridshed} with the words of {@code command} and then {@code moreArguments}. */
-    Output runCli(String command, Object... moreArguments) {
+    public Output runCli(String command, Object... moreArguments) {
         List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
         Arrays.stream(moreArguments).map(Object::toString).forEach(arguments::add);
         arguments.addAll(List.of("--data-dir", dataDirectory.toString()));
@@ -97,7 +101,7 @@ final class InProcessCluster implements Closeable {
     }
 
     /** Runs a command that must succeed, and returns its JSON. */
-    JsonNode runForJson(String command, Object... moreArguments) throws IOException {
+    public JsonNode runForJson(String command, Object... moreArguments) throws IOException {
         Output output = runCli(command, ObjectArrays.concat(moreArguments, (Object) "--json"));
         assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
         return output.parseJson();

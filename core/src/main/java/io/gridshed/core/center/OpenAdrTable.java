@@ -4,7 +4,6 @@ import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OpenAdrObject.Type;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,12 @@ public final class OpenAdrTable {
         this.events = events;
     }
 
-    public Optional<OpenAdrObject> findObject(Type type, String id) {
+    public Optional<OpenAdrObject> findObject(OpenAdrObject.Type type, String id) {
         return Optional.ofNullable(objects.get(id)).filter(object -> object.getType() == type);
     }
 
     /** Returns the objects of {@code type}, tombstones included, oldest first. */
-    public List<OpenAdrObject> listObjects(Type type) {
+    public List<OpenAdrObject> listObjects(OpenAdrObject.Type type) {
         return streamObjects(type).toList();
     }
 
@@ -57,7 +56,7 @@ public final class OpenAdrTable {
     }
 
     void putObject(OpenAdrObject object) {
-        if (object.getIsDeleted() && object.getType() != Type.TYPE_EVENT) {
+        if (object.getIsDeleted() && object.getType() != OpenAdrObject.Type.TYPE_EVENT) {
             objects.remove(object.getId());
         } else {
             objects.put(object.getId(), object);
@@ -80,7 +79,7 @@ public final class OpenAdrTable {
 
     private Optional<String> findProgramConflict(OpenAdrObject program) {
         if (program.getIsDeleted()) {
-            return streamObjects(Type.TYPE_EVENT)
+            return streamObjects(OpenAdrObject.Type.TYPE_EVENT)
                     .filter(event ->
                             !event.getIsDeleted() && event.getParentId().equals(program.getId()))
                     .findFirst()
@@ -96,7 +95,7 @@ public final class OpenAdrTable {
     private Optional<String> findEventConflict(OpenAdrObject event) {
         return event.hasOrigin()
                         || event.getIsDeleted()
-                        || findObject(Type.TYPE_PROGRAM, event.getParentId()).isPresent()
+                        || findObject(OpenAdrObject.Type.TYPE_PROGRAM, event.getParentId()).isPresent()
                 ? Optional.empty()
                 : Optional.of("programID=" + event.getParentId() + " does not exist");
     }
@@ -115,7 +114,7 @@ public final class OpenAdrTable {
         return streamObjects(object.getType()).filter(other -> !other.getId().equals(object.getId()));
     }
 
-    private Stream<OpenAdrObject> streamObjects(Type type) {
+    private Stream<OpenAdrObject> streamObjects(OpenAdrObject.Type type) {
         return objects.values().stream().filter(object -> object.getType() == type);
     }
 }

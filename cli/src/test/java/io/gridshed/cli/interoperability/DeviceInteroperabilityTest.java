@@ -1,0 +1,150 @@
+package io.gridshed.cli.interoperability;
+
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import com.google.common.io.Closer;
+import org.awaitility.core.ConditionFactory;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.verification.DeviceReadings;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import io.gridshed.cli.operator.InProcessCluster;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import io.gridshed.api.format.Mappers;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.api.results.ResultEncoding;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.cli.interoperability.IndependentDevice.Provisioning;
+import io.gridshed.cli.interoperability.IndependentDevice.UploadedReading;
+
+/** Clients that share no code with Gridshed go through curtail, confirm, cancel and readings on a real cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class DeviceInteroperabilityTest {
+    private Path workDirectory;
+    private InProcessCluster cluster;
+
+    @FunctionalInterface
+    private interface DeviceStarter {
+        IndependentDevice startDevice(Provisioning provisioning) throws IOException;
+    }
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        workDirectory = directory;
+        cluster = new InProcessCluster(directory.resolve("cluster"), List.of("north"), IndependentDevice.READING_INTERVAL_S);
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mqttv5", "mqttv311"})
+    void servesTheMosquittoClients(String protocolVersion) throws Exception {
+        runEvent(protocolVersion, provisioning -> new MosquittoDevice(provisioning, protocolVersion));
+    }
+
+    @Test
+    void servesTheExampleDevice() throws Exception {
+        runEvent("example", ExampleDevice::new);
+    }
+
+    @Test
+    void servesCalifornium() throws Exception {
+        runEvent("californium", CaliforniumDevice::new);
+    }
+
+    /** Starts two devices on a feeder called {@code name}, because an event keeps one as its control group. */
+    private void runEvent(String name, DeviceStarter starter) throws Exception {
+        try (Closer closer = Closer.create()) {
+            Map<String, IndependentDevice> devices = new HashMap<>();
+            for (Provisioning provisioning : enrollDevices(name)) {
+                devices.put(provisioning.deviceId(), closer.register(starter.startDevice(provisioning)));
+            }
+            for (IndependentDevice device : devices.values()) {
+                device.awaitSync();
+            }
+            cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id", name, "--feeder", name);
+            String deviceId = waitUntil().until(() -> findCurtailedDevice(devices.keySet()), Optional::isPresent).orElseThrow();
+            IndependentDevice device = devices.get(deviceId);
+
+            device.awaitCurtailment(name);
+            awaitConfirmation(deviceId, /* isCurtailment= */ true);
+            cluster.runForJson("event cancel", name);
+            device.awaitRelease();
+            awaitConfirmation(deviceId, /* isCurtailment= */ false);
+            UploadedReading reading = device.awaitStoredReading();
+
+            waitUntil().until(() -> cluster.runCli("results request", name).exitStatus() == 0);
+            assertThat(fetchVerifiedReadings(name, deviceId)).contains(reading);
+        }
+    }
+
+    private List<UploadedReading> fetchVerifiedReadings(String eventId, String deviceId) throws IOException {
+        DeviceProof proof = Mappers.JSON.treeToValue(cluster.runForJson("results proof", eventId, deviceId).get("proof"), DeviceProof.class);
+        Instant windowStart = ResultEncoding.parseManifest(proof.manifest(), RegionalManifest.class).manifest().parameters().windowStart();
+        DeviceReadings readings = proof.readings();
+        return IntStream.range(0, readings.energyWh().length)
+                .mapToObj(index -> new UploadedReading(
+                        windowStart.toEpochMilli() + readings.intervalOffsets()[index] * 1000L * IndependentDevice.READING_INTERVAL_S,
+                        readings.energyWh()[index]))
+                .toList();
+    }
+
+    private List<Provisioning> enrollDevices(String name) throws IOException {
+        Path deviceFile = Files.writeString(workDirectory.resolve(name + ".csv"), """
+                device_id,region,device_type,rated_kw,feeder
+                %1$s-1,north,water_heater,4.5,%1$s
+                %1$s-2,north,water_heater,4.5,%1$s
+                """.formatted(name));
+        cluster.runForJson("device import", deviceFile);
+        Path credentialsFile = workDirectory.resolve(name + "-credentials.csv");
+        assertThat(cluster.runCli("device credentials", name + "-1", name + "-2", "--output", credentialsFile).exitStatus()).isZero();
+        Path caFile = cluster.directory.getSecrets().getAuthorityCertificateFile();
+        return Files.readAllLines(credentialsFile).stream()
+                .skip(1)
+                .map(row -> Provisioning.parseRow(row, credentialsFile, caFile))
+                .toList();
+    }
+
+    private Optional<String> findCurtailedDevice(Set<String> deviceIds) throws IOException {
+        for (String deviceId : deviceIds) {
+            if (fetchLiveState(deviceId).get("is_curtailment").asBoolean()) {
+                return Optional.of(deviceId);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void awaitConfirmation(String deviceId, boolean isCurtailment) {
+        waitUntil().until(
+                () -> fetchLiveState(deviceId),
+                live -> live.get("is_curtailment").asBoolean() == isCurtailment && live.get("is_confirmed").asBoolean());
+    }
+
+    private JsonNode fetchLiveState(String deviceId) throws IOException {
+        return cluster.runForJson("device show", deviceId).get("live");
+    }
+
+    private static ConditionFactory waitUntil() {
+        return await().atMost(InProcessCluster.TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(300));
+    }
+}

@@ -1,0 +1,322 @@
+"""A simulated water heater that follows docs/device-protocol.md over MQTT."""
+
+import argparse
+import csv
+import json
+import logging
+import math
+import os
+import random
+import time
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+from paho.mqtt import client as mqtt  # type: ignore
+
+Message = dict[str, Any]
+
+HEATING_POWER_W = 4500
+SYNC_INTERVAL_MS = 25_000
+REPLY_TIMEOUT_MS = 5_000
+MAX_UPLOAD_COUNT_WITHOUT_CREDIT = 12
+BUFFER_DURATION_S = 48 * 3600
+
+
+def get_uptime_ms() -> int:
+    """Returns a monotonic time that keeps running during sleep."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
+
+
+@dataclass
+class DurableState:
+    epoch: int = 0
+    index: int = 0
+    has_ended: bool = True
+    energy_j: float = 0
+    next_interval_start_ms: int = 0
+    readings: list[Message] = field(default_factory=list)
+
+    def save_to(self, path: Path) -> None:
+        temporary_path = path.with_suffix(".tmp")
+        with temporary_path.open("w") as output:
+            json.dump(asdict(self), output)
+            output.flush()
+            os.fsync(output.fileno())
+        temporary_path.replace(path)
+        directory = os.open(path.parent, os.O_RDONLY)
+        os.fsync(directory)
+        os.close(directory)
+
+
+class Heater:
+    """The rules for commands, the lease and readings. It runs also while offline."""
+
+    def __init__(self, state_file: Path, interval_s: int) -> None:
+        self.state_file = state_file
+        self.interval_ms = interval_s * 1000
+        stored = json.loads(state_file.read_text()) if state_file.exists() else {}
+        self.state = DurableState(**stored)
+        # The last sync's send time, receive time and region time.
+        self.clock_sample: tuple[int, int, int] | None = None
+        self.curtailment: Message | None = None
+        self.is_curtailing = False
+        self.metered_until_ms = get_uptime_ms()
+        self.interval_start_ms: int | None = None
+        self.interval_start_energy_j: float | None = None
+        self.curtailed_ms = 0
+
+    def get_time_bounds(self) -> tuple[float, float]:
+        if self.clock_sample is None:
+            return -math.inf, math.inf
+        sent_ms, received_ms, region_ms = self.clock_sample
+        now_ms = get_uptime_ms()
+        lower = region_ms + (now_ms - received_ms) * 0.999 - 1000
+        return lower, region_ms + (now_ms - sent_ms) * 1.001 + 1000
+
+    def get_status(self) -> Message:
+        return {
+            "epoch": self.state.epoch,
+            "index": self.state.index,
+            "is_curtailing": self.is_curtailing,
+            "energy_j": round(self.state.energy_j),
+            "uptime_ms": self.metered_until_ms,
+            "power_w": 0 if self.is_curtailing else HEATING_POWER_W,
+        }
+
+    def apply_command(self, command: Message) -> bool:
+        """Returns whether to sync at once, because the command is new or was late."""
+        sequence = (command["epoch"], command["index"])
+        stored = (self.state.epoch, self.state.index)
+        is_release = command["action"] == "release"
+        can_resume = not self.state.has_ended and self.curtailment is None
+        if sequence < stored or (sequence == stored and not can_resume):
+            return False
+        if not is_release and self.get_time_bounds()[1] >= command["deliver_by_ms"]:
+            return True
+        self.state.epoch, self.state.index = sequence
+        self.state.has_ended = is_release
+        self.state.save_to(self.state_file)
+        if not is_release:
+            self.curtailment = command
+        elif self.curtailment and self.is_curtailing:
+            end_ms = min(self.curtailment["expires_at_ms"], command["release_at_ms"])
+            self.curtailment["expires_at_ms"] = end_ms
+        else:
+            self.curtailment = None
+        self.advance_time()
+        return True
+
+    def advance_time(self) -> None:
+        now_ms = get_uptime_ms()
+        elapsed_ms, self.metered_until_ms = now_ms - self.metered_until_ms, now_ms
+        self.state.energy_j += self.get_status()["power_w"] * elapsed_ms / 1000
+        self.curtailed_ms += elapsed_ms if self.is_curtailing else 0
+        lower, upper = self.get_time_bounds()
+        if self.curtailment and upper >= self.curtailment["expires_at_ms"]:
+            self.curtailment = None
+            self.state.has_ended = True
+            self.state.save_to(self.state_file)
+        is_due = bool(self.curtailment and lower >= self.curtailment["not_before_ms"])
+        if is_due != self.is_curtailing:
+            # A real heater switches here, and heats anyway below its comfort limit.
+            self.is_curtailing = is_due
+            logging.info("curtailment %s", "started" if is_due else "ended")
+        if self.clock_sample:
+            region_ms = int((lower + upper) / 2)
+            self.begin_interval(region_ms - region_ms % self.interval_ms)
+
+    def begin_interval(self, start_ms: int) -> None:
+        """Records the previous interval if it was measured from start to end."""
+        previous_ms, state = self.interval_start_ms, self.state
+        if previous_ms is not None and start_ms <= previous_ms:
+            return
+        is_consecutive = previous_ms == start_ms - self.interval_ms
+        is_unused = start_ms - self.interval_ms >= state.next_interval_start_ms
+        if is_consecutive and is_unused and self.interval_start_energy_j is not None:
+            start_wh = self.interval_start_energy_j // 3600
+            reading = {
+                "start_ms": previous_ms,
+                "energy_wh": int(state.energy_j // 3600 - start_wh),
+                "curtailed_s": min(self.curtailed_ms, self.interval_ms) // 1000,
+                "epoch": state.epoch,
+                "index": state.index,
+            }
+            state.readings.append(reading)
+            del state.readings[: -BUFFER_DURATION_S * 1000 // self.interval_ms]
+            state.next_interval_start_ms = start_ms
+            state.save_to(self.state_file)
+            logging.info("recorded %s", json.dumps(reading))
+        self.interval_start_ms, self.curtailed_ms = start_ms, 0
+        self.interval_start_energy_j = state.energy_j if is_consecutive else None
+
+    def create_upload(self, max_count: int) -> Message:
+        """Returns the oldest readings, up to the first gap."""
+        first_ms = self.state.readings[0]["start_ms"]
+        return {
+            "interval_s": self.interval_ms // 1000,
+            "first_interval_start_ms": first_ms,
+            "readings": [
+                {key: value for key, value in reading.items() if key != "start_ms"}
+                for index, reading in enumerate(self.state.readings[:max_count])
+                if reading["start_ms"] == first_ms + index * self.interval_ms
+            ],
+        }
+
+    def delete_readings(self, first_ms: int, count: int) -> None:
+        end_ms = first_ms + count * self.interval_ms
+        self.state.readings = [
+            reading
+            for reading in self.state.readings
+            if not first_ms <= reading["start_ms"] < end_ms
+        ]
+        self.state.save_to(self.state_file)
+        logging.info("stored %d readings from %d", count, first_ms)
+
+
+class Connection:
+    """One MQTT connection to one node."""
+
+    def __init__(self, heater: Heater, credentials: Message, ca_file: str) -> None:
+        self.heater = heater
+        escapes = {ord(character): f"%{ord(character):X}" for character in "%/+#"}
+        self.prefix = f"devices/{credentials['device_id'].translate(escapes)}/"
+        self.client = mqtt.Client(protocol=mqtt.MQTTv5)
+        self.client.tls_set(ca_certs=ca_file)
+        self.client.username_pw_set(credentials["device_id"], credentials["key"])
+        self.client.on_connect = lambda *_: self.client.subscribe(
+            self.prefix + "down/#"
+        )
+        self.client.on_subscribe = lambda *_: self.send_sync()
+        self.client.on_message = lambda _client, _data, message: self.handle_message(
+            message.topic.removeprefix(self.prefix), json.loads(message.payload)
+        )
+        self.request_id = random.getrandbits(30)
+        # The login has the same timeout as a sync.
+        self.sync_sent_ms: int | None = get_uptime_ms()
+        self.sync_due_ms = self.upload_due_ms = math.inf
+        self.upload_timeout_at_ms = self.upload_count = 0
+        self.nodes: list[str] = []
+        self.retry_after_ms = 0
+
+    def run_until_failure(self, address: str) -> None:
+        host, ports = address.rsplit(":", 1)
+        self.client.connect(host.strip("[]"), int(ports.split("/")[2]))
+        while self.client.loop(timeout=0.1) == mqtt.MQTT_ERR_SUCCESS:
+            next_start_ms = self.heater.state.next_interval_start_ms
+            self.heater.advance_time()
+            now_ms = get_uptime_ms()
+            has_new_reading = self.heater.state.next_interval_start_ms != next_start_ms
+            if self.sync_sent_ms is not None:
+                if now_ms >= self.sync_sent_ms + REPLY_TIMEOUT_MS:
+                    raise TimeoutError(f"no reply within {REPLY_TIMEOUT_MS} ms")
+            elif now_ms >= self.sync_due_ms or has_new_reading:
+                self.send_sync()
+            if now_ms >= max(self.upload_due_ms, self.upload_timeout_at_ms):
+                self.upload_due_ms = math.inf
+                self.upload_timeout_at_ms = now_ms + REPLY_TIMEOUT_MS
+                self.publish_json(
+                    "up/readings", self.heater.create_upload(self.upload_count)
+                )
+
+    def send_sync(self) -> None:
+        self.request_id += 1
+        self.sync_sent_ms = get_uptime_ms()
+        self.sync_due_ms = self.sync_sent_ms + SYNC_INTERVAL_MS
+        sync_fields = {
+            "request_id": self.request_id,
+            "buffered_reading_count": len(self.heater.state.readings),
+        }
+        self.publish_json("up/sync", self.heater.get_status() | sync_fields)
+
+    def handle_message(self, topic: str, message: Message) -> None:
+        if topic == "down/desired":
+            is_sync_due = self.heater.apply_command(message)
+            self.publish_json("up/confirm", self.heater.get_status())
+            if is_sync_due and self.heater.state.index != message["index"]:
+                self.sync_due_ms = 0
+        elif topic == "down/readings":
+            self.heater.delete_readings(
+                message["first_interval_start_ms"], message["stored_count"]
+            )
+            self.upload_timeout_at_ms = 0
+            self.schedule_upload(message)
+        elif topic == "down/sync" and message["request_id"] == self.request_id:
+            self.handle_sync_reply(message)
+        elif topic == "down/error":
+            logging.error("the node refused a publication: %s", message["message"])
+
+    def handle_sync_reply(self, reply: Message) -> None:
+        sent_ms, self.sync_sent_ms = self.sync_sent_ms, None
+        self.nodes = reply.get("nodes", "").split() or self.nodes
+        if reply["result"] in ("redirect", "unavailable"):
+            self.retry_after_ms = reply.get("retry_after_ms", 0)
+            self.client.disconnect()
+        elif reply["result"] == "current" and sent_ms is not None:
+            self.heater.clock_sample = (
+                sent_ms,
+                get_uptime_ms(),
+                reply["region_time_ms"],
+            )
+            if self.heater.apply_command(reply["desired"]):
+                self.sync_due_ms = 0
+            self.schedule_upload(reply)
+
+    def schedule_upload(self, credit: Message) -> None:
+        self.upload_due_ms = get_uptime_ms()
+        self.upload_count = len(self.heater.state.readings)
+        if self.upload_count > MAX_UPLOAD_COUNT_WITHOUT_CREDIT:
+            self.upload_count = credit["credit_reading_count"]
+            self.upload_due_ms += credit["credit_delay_ms"]
+            if self.upload_count == 0 and credit["credit_delay_ms"] > 0:
+                self.sync_due_ms = min(self.sync_due_ms, self.upload_due_ms)
+        if self.upload_count == 0:
+            self.upload_due_ms = math.inf
+
+    def publish_json(self, topic: str, message: Message) -> None:
+        self.client.publish(self.prefix + topic, json.dumps(message))
+
+
+def run_device(heater: Heater, credentials: Message, ca_file: str) -> None:
+    nodes: list[str] = []
+    backoff_ms = 500
+    while True:
+        nodes = nodes or credentials["bootstrap_nodes"].split()
+        address = nodes.pop(random.randrange(len(nodes)))
+        connection = Connection(heater, credentials, ca_file)
+        previous_sample = heater.clock_sample
+        try:
+            connection.run_until_failure(address)
+            logging.warning("the connection to %s has closed", address)
+        except OSError as error:
+            logging.warning("the connection to %s failed: %s", address, error)
+        nodes = connection.nodes or nodes
+        has_synced = heater.clock_sample != previous_sample
+        backoff_ms = 500 if has_synced else min(2 * backoff_ms, 20_000)
+        delay_ms = max(connection.retry_after_ms, random.uniform(0.5, 1) * backoff_ms)
+        reconnect_at_ms = get_uptime_ms() + delay_ms
+        while get_uptime_ms() < reconnect_at_ms:
+            heater.advance_time()
+            time.sleep(0.1)
+
+
+def run_command_line() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("device_id")
+    parser.add_argument("--credentials", type=Path, required=True, help="CSV export")
+    parser.add_argument("--ca-file", required=True, help="the cluster's ca.pem")
+    parser.add_argument("--state-file", type=Path, required=True)
+    parser.add_argument("--interval-s", type=int, default=300, help="reading interval")
+    options = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    with options.credentials.open(newline="", encoding="utf-8") as file:
+        rows = [
+            row for row in csv.DictReader(file) if row["device_id"] == options.device_id
+        ]
+    if not rows:
+        parser.error(f"{options.credentials} has no device_id={options.device_id}")
+    run_device(Heater(options.state_file, options.interval_s), rows[0], options.ca_file)
+
+
+if __name__ == "__main__":
+    run_command_line()
