@@ -150,7 +150,8 @@ final class EventPoller {
                 throw e;
             }
             // A refusal because a step changed the stored event first is tried again at the next poll.
-            if (stored == null || store.listObjects(OpenAdrObject.Type.TYPE_EVENT).contains(stored)) {
+            if (stored == null
+                    || store.listObjects(OpenAdrObject.Type.TYPE_EVENT).contains(stored)) {
                 recordFailure(
                         remoteId, new Failure(document, replica.getEpochMillis() + REFUSAL_RETRY_DELAY.toMillis()), e);
             }

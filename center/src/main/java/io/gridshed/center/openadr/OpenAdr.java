@@ -123,7 +123,8 @@ public final class OpenAdr implements AutoCloseable {
 
     /** Needs no barrier: a step that was computed from an old state is refused. */
     private void applySteps() {
-        for (OpenAdrObject event : replica.read(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
+        for (OpenAdrObject event :
+                replica.read(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
             try {
                 dispatcher.applyCurrentStep(event);
             } catch (ProblemException e) {

@@ -121,7 +121,8 @@ final class ServedEvents {
             } catch (ProblemException e) {
                 if (!e.getProblem().hasType(ProblemType.REFUSED)
                         || attemptNumber == MAX_ATTEMPT_COUNT
-                        || store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId).equals(base)) {
+                        || store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                                .equals(base)) {
                     throw e;
                 }
             }

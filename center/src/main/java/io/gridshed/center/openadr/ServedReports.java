@@ -66,7 +66,8 @@ record ServedReports(ObjectStore store, ResultReports resultReports) {
     private OpenAdrObject.Builder reviseReport(OpenAdrObject base, JsonNode document) {
         Report report = Documents.parseDocument(document, Report.class);
         checkInput(
-                store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, report.eventId()).isPresent(),
+                store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, report.eventId())
+                        .isPresent(),
                 "eventID=" + report.eventId() + " does not exist");
         checkInput(
                 !report.clientName().equals(resultReports.clientName()),

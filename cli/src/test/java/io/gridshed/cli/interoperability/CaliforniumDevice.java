@@ -1,37 +1,37 @@
 package io.gridshed.cli.interoperability;
 
-import org.eclipse.californium.cose.AlgorithmID;
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import com.google.common.primitives.Bytes;
-import org.eclipse.californium.core.coap.CoAP;
-import org.eclipse.californium.core.config.CoapConfig;
-import org.eclipse.californium.core.network.CoapEndpoint;
-import org.eclipse.californium.core.server.resources.CoapExchange;
-import org.eclipse.californium.core.CoapResource;
-import org.eclipse.californium.core.CoapServer;
-import org.eclipse.californium.elements.config.Configuration;
-import org.eclipse.californium.oscore.HashMapCtxDB;
-import java.util.HexFormat;
-import java.io.IOException;
-import io.gridshed.cli.operator.InProcessCluster;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import com.google.common.primitives.Longs;
-import org.eclipse.californium.oscore.OSCoreCoapStackFactory;
-import org.eclipse.californium.oscore.OSCoreCtx;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.eclipse.californium.elements.config.UdpConfig;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.gridshed.cli.operator.InProcessCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.function.Predicate;
+import org.eclipse.californium.core.CoapResource;
+import org.eclipse.californium.core.CoapServer;
+import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.config.CoapConfig;
+import org.eclipse.californium.core.network.CoapEndpoint;
+import org.eclipse.californium.core.server.resources.CoapExchange;
+import org.eclipse.californium.cose.AlgorithmID;
+import org.eclipse.californium.elements.config.Configuration;
+import org.eclipse.californium.elements.config.UdpConfig;
+import org.eclipse.californium.oscore.HashMapCtxDB;
+import org.eclipse.californium.oscore.OSCoreCoapStackFactory;
+import org.eclipse.californium.oscore.OSCoreCtx;
 
 /** Eclipse Californium for CoAP and OSCORE, and the varints of the Protocol Buffers library for the payloads. */
 final class CaliforniumDevice implements IndependentDevice {
@@ -63,7 +63,8 @@ final class CaliforniumDevice implements IndependentDevice {
 
         /** Returns a status that confirms this command, with {@code power_w} 1500. */
         byte[] encodeStatus() throws IOException {
-            return encodeVarints(epoch, index, actionCode == RELEASE ? 0 : 1, 0, 0, 1000, CodedOutputStream.encodeZigZag64(1500));
+            return encodeVarints(
+                    epoch, index, actionCode == RELEASE ? 0 : 1, 0, 0, 1000, CodedOutputStream.encodeZigZag64(1500));
         }
     }
 
@@ -102,7 +103,8 @@ final class CaliforniumDevice implements IndependentDevice {
         byte[] identifier = provisioning.deviceId().getBytes(UTF_8);
         byte[] hello = Bytes.ensureCapacity(Bytes.concat(encodeVarints(1, identifier.length), identifier), 16, 0);
         byte[] challenge = exchangeUntil("hello", hello, _ -> true);
-        byte[] idContext = Bytes.concat(Arrays.copyOfRange(challenge, 4, 15), RECIPIENT_ID, Longs.toByteArray(new SecureRandom().nextLong()));
+        byte[] idContext = Bytes.concat(
+                Arrays.copyOfRange(challenge, 4, 15), RECIPIENT_ID, Longs.toByteArray(new SecureRandom().nextLong()));
         var context = new OSCoreCtx(
                 HexFormat.of().parseHex(provisioning.key()),
                 true,
@@ -136,8 +138,17 @@ final class CaliforniumDevice implements IndependentDevice {
     @Override
     public UploadedReading awaitStoredReading() throws IOException {
         long energyWithStatus = 2 * CodedOutputStream.encodeZigZag64(reading.energyWattHours()) + 1;
-        byte[] chunk = encodeVarints(1, READING_INTERVAL_S, reading.startMillis() / 1000, 1, energyWithStatus, 1, curtailment.epoch(), curtailment.index());
-        assertThat(exchangeUntil("readings", chunk, reply -> reply[0] == 4)).startsWith(encodeVarints(4, reading.startMillis(), 1));
+        byte[] chunk = encodeVarints(
+                1,
+                READING_INTERVAL_S,
+                reading.startMillis() / 1000,
+                1,
+                energyWithStatus,
+                1,
+                curtailment.epoch(),
+                curtailment.index());
+        assertThat(exchangeUntil("readings", chunk, reply -> reply[0] == 4))
+                .startsWith(encodeVarints(4, reading.startMillis(), 1));
         return reading;
     }
 
@@ -153,15 +164,19 @@ final class CaliforniumDevice implements IndependentDevice {
     /** Repeats a request as a new request until the payload of a 2.04 response satisfies {@code isExpected}. */
     private byte[] exchangeUntil(String path, byte[] payload, Predicate<byte[]> isExpected) {
         return await().atMost(InProcessCluster.TIMEOUT)
-                .until(() -> {
-                    var request = new Request(CoAP.Code.POST, CoAP.Type.NON);
-                    request.setURI(nodeUri + "/" + path).setPayload(payload);
-                    if (!path.equals("hello")) {
-                        request.getOptions().setOscore(new byte[0]);
-                    }
-                    endpoint.sendRequest(request);
-                    return request.waitForResponse(REPLY_TIMEOUT_MILLIS);
-                }, (Response response) -> response != null && response.getCode() == CoAP.ResponseCode.CHANGED && isExpected.test(response.getPayload()))
+                .until(
+                        () -> {
+                            var request = new Request(CoAP.Code.POST, CoAP.Type.NON);
+                            request.setURI(nodeUri + "/" + path).setPayload(payload);
+                            if (!path.equals("hello")) {
+                                request.getOptions().setOscore(new byte[0]);
+                            }
+                            endpoint.sendRequest(request);
+                            return request.waitForResponse(REPLY_TIMEOUT_MILLIS);
+                        },
+                        (Response response) -> response != null
+                                && response.getCode() == CoAP.ResponseCode.CHANGED
+                                && isExpected.test(response.getPayload()))
                 .getPayload();
     }
 

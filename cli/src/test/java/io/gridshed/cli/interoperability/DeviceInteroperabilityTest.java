@@ -1,38 +1,37 @@
 package io.gridshed.cli.interoperability;
 
-
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import com.google.common.io.Closer;
-import org.awaitility.core.ConditionFactory;
-import io.gridshed.core.results.DeviceProof;
-import io.gridshed.core.verification.DeviceReadings;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import io.gridshed.cli.operator.InProcessCluster;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import io.gridshed.api.format.Mappers;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.api.results.ResultEncoding;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.cli.interoperability.IndependentDevice.Provisioning;
 import io.gridshed.cli.interoperability.IndependentDevice.UploadedReading;
+import io.gridshed.cli.operator.InProcessCluster;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.verification.DeviceReadings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that share no code with Gridshed go through curtail, confirm, cancel and readings on a real cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -48,7 +47,8 @@ class DeviceInteroperabilityTest {
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
         workDirectory = directory;
-        cluster = new InProcessCluster(directory.resolve("cluster"), List.of("north"), IndependentDevice.READING_INTERVAL_S);
+        cluster = new InProcessCluster(
+                directory.resolve("cluster"), List.of("north"), IndependentDevice.READING_INTERVAL_S);
     }
 
     @AfterAll
@@ -83,7 +83,9 @@ class DeviceInteroperabilityTest {
                 device.awaitSync();
             }
             cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id", name, "--feeder", name);
-            String deviceId = waitUntil().until(() -> findCurtailedDevice(devices.keySet()), Optional::isPresent).orElseThrow();
+            String deviceId = waitUntil()
+                    .until(() -> findCurtailedDevice(devices.keySet()), Optional::isPresent)
+                    .orElseThrow();
             IndependentDevice device = devices.get(deviceId);
 
             device.awaitCurtailment(name);
@@ -99,12 +101,17 @@ class DeviceInteroperabilityTest {
     }
 
     private List<UploadedReading> fetchVerifiedReadings(String eventId, String deviceId) throws IOException {
-        DeviceProof proof = Mappers.JSON.treeToValue(cluster.runForJson("results proof", eventId, deviceId).get("proof"), DeviceProof.class);
-        Instant windowStart = ResultEncoding.parseManifest(proof.manifest(), RegionalManifest.class).manifest().parameters().windowStart();
+        DeviceProof proof = Mappers.JSON.treeToValue(
+                cluster.runForJson("results proof", eventId, deviceId).get("proof"), DeviceProof.class);
+        Instant windowStart = ResultEncoding.parseManifest(proof.manifest(), RegionalManifest.class)
+                .manifest()
+                .parameters()
+                .windowStart();
         DeviceReadings readings = proof.readings();
         return IntStream.range(0, readings.energyWh().length)
                 .mapToObj(index -> new UploadedReading(
-                        windowStart.toEpochMilli() + readings.intervalOffsets()[index] * 1000L * IndependentDevice.READING_INTERVAL_S,
+                        windowStart.toEpochMilli()
+                                + readings.intervalOffsets()[index] * 1000L * IndependentDevice.READING_INTERVAL_S,
                         readings.energyWh()[index]))
                 .toList();
     }
@@ -117,7 +124,9 @@ class DeviceInteroperabilityTest {
                 """.formatted(name));
         cluster.runForJson("device import", deviceFile);
         Path credentialsFile = workDirectory.resolve(name + "-credentials.csv");
-        assertThat(cluster.runCli("device credentials", name + "-1", name + "-2", "--output", credentialsFile).exitStatus()).isZero();
+        assertThat(cluster.runCli("device credentials", name + "-1", name + "-2", "--output", credentialsFile)
+                        .exitStatus())
+                .isZero();
         Path caFile = cluster.directory.getSecrets().getAuthorityCertificateFile();
         return Files.readAllLines(credentialsFile).stream()
                 .skip(1)
@@ -135,9 +144,11 @@ class DeviceInteroperabilityTest {
     }
 
     private void awaitConfirmation(String deviceId, boolean isCurtailment) {
-        waitUntil().until(
-                () -> fetchLiveState(deviceId),
-                live -> live.get("is_curtailment").asBoolean() == isCurtailment && live.get("is_confirmed").asBoolean());
+        waitUntil()
+                .until(
+                        () -> fetchLiveState(deviceId),
+                        live -> live.get("is_curtailment").asBoolean() == isCurtailment
+                                && live.get("is_confirmed").asBoolean());
     }
 
     private JsonNode fetchLiveState(String deviceId) throws IOException {

@@ -1,9 +1,9 @@
 package io.gridshed.cli.interoperability;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
-import java.nio.file.Path;
 
 /** The Python example, observed through its log. */
 final class ExampleDevice implements IndependentDevice {
@@ -17,14 +17,16 @@ final class ExampleDevice implements IndependentDevice {
 
     ExampleDevice(Provisioning provisioning) throws IOException {
         Path directory = provisioning.credentialsFile().getParent();
-        process = new ChildProcess(directory, List.of(
-                PYTHON,
-                SCRIPT.toString(),
-                provisioning.deviceId(),
-                "--credentials=" + provisioning.credentialsFile(),
-                "--ca-file=" + provisioning.caFile(),
-                "--state-file=" + directory.resolve(provisioning.deviceId() + ".json"),
-                "--interval-s=" + READING_INTERVAL_S));
+        process = new ChildProcess(
+                directory,
+                List.of(
+                        PYTHON,
+                        SCRIPT.toString(),
+                        provisioning.deviceId(),
+                        "--credentials=" + provisioning.credentialsFile(),
+                        "--ca-file=" + provisioning.caFile(),
+                        "--state-file=" + directory.resolve(provisioning.deviceId() + ".json"),
+                        "--interval-s=" + READING_INTERVAL_S));
     }
 
     /** The example records a reading only once it has the region's time. */

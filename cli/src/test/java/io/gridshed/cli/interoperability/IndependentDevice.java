@@ -1,10 +1,10 @@
 package io.gridshed.cli.interoperability;
 
 import com.google.common.base.CharMatcher;
-import java.io.Closeable;
-import java.util.List;
-import java.nio.file.Path;
 import com.google.common.base.Splitter;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.util.List;
 
 /** A device that uses none of Gridshed's protocol code. Each method fails after a timeout. */
 interface IndependentDevice extends Closeable {
@@ -30,11 +30,18 @@ interface IndependentDevice extends Closeable {
     }
 
     /** One row of {@code credentialsFile}, with the address of its only bootstrap node. */
-    record Provisioning(String deviceId, String key, String host, int devicePort, int mqttPort, Path credentialsFile, Path caFile) {
+    record Provisioning(
+            String deviceId, String key, String host, int devicePort, int mqttPort, Path credentialsFile, Path caFile) {
         static Provisioning parseRow(String row, Path credentialsFile, Path caFile) {
             List<String> fields = Splitter.on(CharMatcher.anyOf(",:/")).splitToList(row);
             return new Provisioning(
-                    fields.get(0), fields.get(1), fields.get(2), Integer.parseInt(fields.get(3)), Integer.parseInt(fields.get(5)), credentialsFile, caFile);
+                    fields.get(0),
+                    fields.get(1),
+                    fields.get(2),
+                    Integer.parseInt(fields.get(3)),
+                    Integer.parseInt(fields.get(5)),
+                    credentialsFile,
+                    caFile);
         }
     }
 }

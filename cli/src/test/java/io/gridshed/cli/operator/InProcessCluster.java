@@ -48,8 +48,8 @@ public final class InProcessCluster implements Closeable {
     }
 
     InProcessCluster(Path dataDirectory) throws IOException {
- this(dataDirectory, List.of("north", "south"), 300);
-}
+        this(dataDirectory, List.of("north", "south"), 300);
+    }
 
     public InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS) throws IOException {
         this.dataDirectory = dataDirectory;

@@ -95,7 +95,8 @@ public final class OpenAdrTable {
     private Optional<String> findEventConflict(OpenAdrObject event) {
         return event.hasOrigin()
                         || event.getIsDeleted()
-                        || findObject(OpenAdrObject.Type.TYPE_PROGRAM, event.getParentId()).isPresent()
+                        || findObject(OpenAdrObject.Type.TYPE_PROGRAM, event.getParentId())
+                                .isPresent()
                 ? Optional.empty()
                 : Optional.of("programID=" + event.getParentId() + " does not exist");
     }
