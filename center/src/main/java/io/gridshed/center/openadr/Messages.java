@@ -193,7 +193,7 @@ final class Messages {
                 field + " must have 1 to " + MAX_TEXT_LENGTH + " characters");
     }
 
-    /** The schema requires {@code objectType}, but the specification's own examples omit it. The first type is the default. */
+    /** Defaults to the first of {@code objectTypes}. The schema requires a type, but the User Guide's examples omit it. */
     private static @Nullable List<PayloadDescriptor> completeDescriptors(
             @Nullable List<PayloadDescriptor> descriptors, String... objectTypes) {
         if (descriptors == null) {

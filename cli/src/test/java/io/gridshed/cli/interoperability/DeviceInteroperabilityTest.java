@@ -102,7 +102,7 @@ class DeviceInteroperabilityTest {
 
     private List<UploadedReading> fetchVerifiedReadings(String eventId, String deviceId) throws IOException {
         DeviceProof proof = Mappers.JSON.treeToValue(
-                cluster.runForJson("results proof", eventId, deviceId).get("proof"), DeviceProof.class);
+                cluster.runForJson("results proof", eventId, deviceId).get("device"), DeviceProof.class);
         Instant windowStart = ResultEncoding.parseManifest(proof.manifest(), RegionalManifest.class)
                 .manifest()
                 .parameters()
