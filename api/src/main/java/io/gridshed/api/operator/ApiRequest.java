@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * A request for {@link OperatorClient}. It may be sent more than once, so it must be idempotent.
  *
  * @param target the encoded path and query
- * @param attemptTimeout how long one node has to send the response's headers before the next node is tried
+ * @param attemptTimeout how long one node has to send the response's headers before the next node is tried, and how
+ *     long it may then send nothing
+ * @param hedgeDelay after this time without an answer the next node gets the request too; null for never
  */
 public record ApiRequest(
         String method,
@@ -32,7 +34,9 @@ public record ApiRequest(
         String mediaType,
         BodyPublisher body,
         @Nullable String idempotencyKey,
-        Duration attemptTimeout) {
+        Duration attemptTimeout,
+        @Nullable Duration hedgeDelay) {
+    private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
 
@@ -45,7 +49,7 @@ public record ApiRequest(
                     .replace("+", "%20");
             target = target.replaceFirst("\\{\\w*}", Matcher.quoteReplacement(segment));
         }
-        return new ApiRequest(method, target, Route.JSON, BodyPublishers.noBody(), null, DEFAULT_ATTEMPT_TIMEOUT);
+        return new ApiRequest(method, target, Route.JSON, BodyPublishers.noBody(), null, DEFAULT_ATTEMPT_TIMEOUT, null);
     }
 
     /** Adds a query parameter, unless {@code value} is null. */
@@ -54,13 +58,13 @@ public record ApiRequest(
             return this;
         }
         String parameter = (target.contains("?") ? "&" : "?") + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
-        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout);
+        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay);
     }
 
     public ApiRequest withJson(Object value) {
         try {
             BodyPublisher json = BodyPublishers.ofByteArray(Mappers.JSON.writeValueAsBytes(value));
-            return new ApiRequest(method, target, Route.JSON, json, idempotencyKey, attemptTimeout);
+            return new ApiRequest(method, target, Route.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -71,7 +75,13 @@ public record ApiRequest(
         try {
             checkArgument(Files.isRegularFile(file) && Files.isReadable(file));
             return new ApiRequest(
-                    method, target, fileMediaType, BodyPublishers.ofFile(file), idempotencyKey, UPLOAD_TIMEOUT);
+                    method,
+                    target,
+                    fileMediaType,
+                    BodyPublishers.ofFile(file),
+                    idempotencyKey,
+                    UPLOAD_TIMEOUT,
+                    hedgeDelay);
         } catch (IOException | IllegalArgumentException e) {
             throw new InvalidInputException(file + ": the file does not exist or is not readable", e);
         }
@@ -79,10 +89,14 @@ public record ApiRequest(
 
     public ApiRequest withIdempotencyKey(String key) {
         Request.checkIdempotencyKey(key);
-        return new ApiRequest(method, target, mediaType, body, key, attemptTimeout);
+        return new ApiRequest(method, target, mediaType, body, key, attemptTimeout, CHANGE_HEDGE_DELAY);
     }
 
     public ApiRequest withAttemptTimeout(Duration timeout) {
-        return new ApiRequest(method, target, mediaType, body, idempotencyKey, timeout);
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, timeout, hedgeDelay);
+    }
+
+    public ApiRequest withHedgeDelay(Duration delay) {
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, attemptTimeout, delay);
     }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.api.operator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
@@ -29,7 +30,6 @@ import java.util.concurrent.TimeUnit;
 final class ApiTransport implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final long MAX_IMMEDIATE_BODY_BYTES = 64 << 10;
-    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final List<URI> nodes;
@@ -83,12 +83,12 @@ final class ApiTransport implements AutoCloseable {
     }
 
     /**
-     * Moves on to the next node when an attempt fails. A request with an idempotency key also goes there after the
-     * hedge delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout.
+     * Moves on to the next node when an attempt fails. A request with a hedge delay also goes there after that
+     * delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout.
      */
     private InputStream tryEveryNode(ApiRequest request) throws InterruptedException {
-        Duration hedgeDelay =
-                request.idempotencyKey() == null ? request.attemptTimeout().multipliedBy(2) : HEDGE_DELAY;
+        Duration hedgeDelay = requireNonNullElse(
+                request.hedgeDelay(), request.attemptTimeout().multipliedBy(2));
         var completions = new ExecutorCompletionService<InputStream>(Thread::startVirtualThread);
         var nodeIndexByAttempt = new IdentityHashMap<Future<InputStream>, Integer>();
         int firstIndex = preferredIndex;
@@ -127,12 +127,13 @@ final class ApiTransport implements AutoCloseable {
             if (response.statusCode() / 100 != 2) {
                 throw new ProblemException(readProblem(response));
             }
-            if (request.idempotencyKey() == null) {
-                return response.body();
+            InputStream responseBody = new IdleTimeoutInputStream(response.body(), request.attemptTimeout());
+            if (request.hedgeDelay() == null) {
+                return responseBody;
             }
-            // The answer to a change is small. Reading it here frees the connection of an attempt that comes second.
-            try (InputStream body = response.body()) {
-                return new ByteArrayInputStream(body.readAllBytes());
+            // A hedged answer is small. Reading it here frees the connection of an attempt that comes second.
+            try (responseBody) {
+                return new ByteArrayInputStream(responseBody.readAllBytes());
             }
         } catch (IOException e) {
             throw ProblemType.UNAVAILABLE.createException(

@@ -10,6 +10,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
 import io.gridshed.core.verification.ResultRow;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,6 +28,9 @@ public final class ResultsClient {
     public static final String EVENT_VERSIONS_PATH = "/v1/events/{event_id}/results";
     private static final int CONCURRENT_PAGE_COUNT = 4;
 
+    /** Longer than a large region takes to publish, because a second request repeats the computation. */
+    private static final Duration REQUEST_HEDGE_DELAY = Duration.ofSeconds(30);
+
     private final OperatorClient client;
 
     public ResultsClient(OperatorClient client) {
@@ -41,7 +45,8 @@ public final class ResultsClient {
         return client.send(
                 ApiRequest.of("POST", EVENT_VERSIONS_PATH, eventId)
                         .withJson(request)
-                        .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1)),
+                        .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1))
+                        .withHedgeDelay(REQUEST_HEDGE_DELAY),
                 ResultVersion.class);
     }
 

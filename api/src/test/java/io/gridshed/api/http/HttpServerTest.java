@@ -186,7 +186,8 @@ class HttpServerTest {
                 "application/x-www-form-urlencoded",
                 BodyPublishers.ofString(body),
                 null,
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1),
+                null);
     }
 
     private Problem captureProblem(ApiRequest request) {

@@ -135,6 +135,7 @@ public final class CenterState {
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
                 directory.captureSnapshot(),
                 wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
+                wrapAll(enrollment.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
@@ -160,6 +161,7 @@ public final class CenterState {
             case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
             case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
+            case DEPARTED_DEVICES -> enrollment.putDepartedDevices(record.getDepartedDevices());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> restrictions.putRestriction(record.getRestriction());
@@ -282,6 +284,8 @@ public final class CenterState {
                 RegistryChange.newBuilder()
                         .setFinishRebuild(FinishRebuild.newBuilder()
                                 .putAllListedResultVersions(cell.getListedResultVersionsMap())));
+        // After the rebuild, because a restored cell gives up the devices that have left only then.
+        enrollment.sendAllRedirects(region, requestId);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
     }

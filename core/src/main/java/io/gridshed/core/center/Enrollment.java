@@ -3,8 +3,10 @@ package io.gridshed.core.center;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.device.DeviceIdTable;
@@ -12,6 +14,7 @@ import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -43,6 +46,9 @@ final class Enrollment {
     private final Outbox outbox;
     private final RestrictionTable restrictions;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
+
+    /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
+    private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
     Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionTable restrictions) {
         this.directory = directory;
@@ -104,6 +110,7 @@ final class Enrollment {
             }
             for (int index : findIndexes(sourceIds)) {
                 directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, destination);
+                getDepartedDevices(source).add(index);
             }
             for (List<String> chunk : Lists.partition(sourceIds, MAX_ITEM_DEVICE_COUNT)) {
                 ReleaseDevices.Builder release =
@@ -165,6 +172,13 @@ final class Enrollment {
         sendEnrollment(region, "", directory.findOwnedDevices(region));
     }
 
+    /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
+    void sendAllRedirects(String region, String requestId) {
+        for (ByteString chunk : encodeChunks(getDepartedDevices(region))) {
+            outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
+        }
+    }
+
     /** Records that {@code region} holds {@code device}, which a cell has reported. Returns its directory index. */
     int recoverDevice(DeviceRecord device, String region) {
         int index = directory.findDeviceIndex(device.getDeviceId());
@@ -182,6 +196,7 @@ final class Enrollment {
         List<TransferRecord> reduced = new ArrayList<>();
         for (TransferRecord record : records) {
             int index = recoverDevice(record.getDevice(), source);
+            getDepartedDevices(source).add(index);
             reduced.add(record.toBuilder()
                     .clearRestrictions()
                     .setDevice(DeviceRecord.newBuilder()
@@ -205,6 +220,14 @@ final class Enrollment {
             for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
                 enrollment.addDevices(directory.getRecord(index));
             }
+        } else if (item.hasRedirectedDevices()) {
+            RedirectDevices.Builder redirects = change.getRedirectDevicesBuilder();
+            for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
+                String destination = directory.getFinalRegion(index);
+                if (!destination.isEmpty() && !destination.equals(item.getRegion())) {
+                    redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination);
+                }
+            }
         } else if (item.hasAdoption()) {
             Map<Integer, TransferRecord.Builder> transfers = new LinkedHashMap<>();
             for (TransferRecord record : item.getAdoption().getRecordsList()) {
@@ -227,14 +250,39 @@ final class Enrollment {
         removedDevices.put(record.getDevice().getDeviceId(), record);
     }
 
+    List<DeviceGroup> listDepartedDevices() {
+        return departedDevices.entrySet().stream()
+                .map(entry -> DeviceGroup.newBuilder()
+                        .setRegion(entry.getKey())
+                        .setDevices(Bitmaps.encodeBitmap(entry.getValue()))
+                        .build())
+                .toList();
+    }
+
+    void putDepartedDevices(DeviceGroup group) {
+        departedDevices.put(group.getRegion(), Bitmaps.decodeBitmap(group.getDevices()));
+    }
+
+    private RoaringBitmap getDepartedDevices(String region) {
+        return departedDevices.computeIfAbsent(region, _ -> new RoaringBitmap());
+    }
+
     private void sendEnrollment(String region, String requestId, RoaringBitmap devices) {
+        for (ByteString chunk : encodeChunks(devices)) {
+            outbox.addItem(region, requestId, OutboxItem.newBuilder().setEnrolledDevices(chunk));
+        }
+    }
+
+    private static List<ByteString> encodeChunks(RoaringBitmap devices) {
+        List<ByteString> chunks = new ArrayList<>();
         RoaringBitmap remaining = devices.clone();
         while (!remaining.isEmpty()) {
             RoaringBitmap chunk = remaining.limit(MAX_ITEM_DEVICE_COUNT);
             remaining.andNot(chunk);
             chunk.runOptimize();
-            outbox.addItem(region, requestId, OutboxItem.newBuilder().setEnrolledDevices(Bitmaps.encodeBitmap(chunk)));
+            chunks.add(Bitmaps.encodeBitmap(chunk));
         }
+        return chunks;
     }
 
     /** The epoch is drawn after every release of {@code records}, so it is above each of their sequence numbers. */

@@ -7,6 +7,7 @@ import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.Shadow;
@@ -83,10 +84,7 @@ final class EnrollmentApplier {
             Ownership.Builder ownership = data.devices
                     .findOwnership(deviceIndex)
                     .map(Ownership::toBuilder)
-                    .orElseGet(() -> Ownership.newBuilder()
-                            .setDeviceIndex(deviceIndex)
-                            .addBoundaryMillis(0)
-                            .addSourceRegions(""));
+                    .orElseGet(() -> createFirstOwnership(deviceIndex));
             // The previous owner's clock may be ahead of this region's.
             long transferMillis = Math.max(
                     context.timeMillis(), ownership.getBoundaryMillisList().getLast());
@@ -100,6 +98,32 @@ final class EnrollmentApplier {
         });
         data.restrictions.removeDevices(leaving);
         result.setReleasedCount(leaving.getCardinality());
+    }
+
+    /** Records where devices that this region does not own are. None gets a sequence number of this region's epoch. */
+    void redirectDevices(RedirectDevices redirects) {
+        Shadow unnumbered = context.withEpoch(0)
+                .createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT)
+                .build();
+        for (int position = 0; position < redirects.getDevicesCount(); position++) {
+            DeviceRecord record = redirects.getDevices(position);
+            int previousCount = data.devices.getDeviceIds().getCount();
+            int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
+            if (deviceIndex == previousCount) {
+                data.shadows.setShadow(deviceIndex, unnumbered);
+            } else if (data.registry.isOwned(deviceIndex)) {
+                continue;
+            }
+            data.devices.setRecord(deviceIndex, record);
+            // A cell with no record of the device has one empty period of ownership.
+            data.devices.putOwnership(data.devices
+                    .findOwnership(deviceIndex)
+                    .map(Ownership::toBuilder)
+                    .orElseGet(() -> createFirstOwnership(deviceIndex).addBoundaryMillis(0))
+                    .setDestinationRegion(redirects.getDestinationRegions(position))
+                    .build());
+        }
+        data.devices.publishDevices();
     }
 
     /** Adds the stored record of each released device, so that a repeated request gets the same answer. */
@@ -139,6 +163,13 @@ final class EnrollmentApplier {
         adopted.forEach((int deviceIndex) -> data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1));
         data.devices.publishDevices();
         return context.createResult().setAddedCount(adopted.getCardinality()).build();
+    }
+
+    private static Ownership.Builder createFirstOwnership(int deviceIndex) {
+        return Ownership.newBuilder()
+                .setDeviceIndex(deviceIndex)
+                .addBoundaryMillis(0)
+                .addSourceRegions("");
     }
 
     private TransferRecord.Builder createTransferRecord(int deviceIndex, long transferMillis) {

@@ -9,6 +9,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
@@ -104,6 +105,12 @@ public final class RegionInputs {
             case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
             case ENROLL_DEVICES -> change.getEnrollDevices().getDevicesList().forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
+            case REDIRECT_DEVICES -> {
+                RedirectDevices redirects = change.getRedirectDevices();
+                redirects.getDevicesList().forEach(RegionInputs::checkDeviceRecord);
+                checkSameLength(
+                        "destination_regions", redirects.getDestinationRegionsCount(), redirects.getDevicesCount());
+            }
             case SET_KEY_GENERATIONS ->
                 checkSameLength(
                         "key_generations",

@@ -63,6 +63,7 @@ final class RegistryChangeApplier {
                 enrollment.addTransferRecords(change.getReleaseDevices(), result);
             }
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
+            case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
             case SET_KEY_GENERATIONS -> raiseKeyGenerations(change.getSetKeyGenerations(), result);
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
             case ADD_RESTRICTION ->

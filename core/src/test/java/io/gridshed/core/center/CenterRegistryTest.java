@@ -108,6 +108,35 @@ class CenterRegistryTest {
     }
 
     @Test
+    void makesARebuiltCellRedirectTheDevicesThatHaveLeftIt() {
+        center.importDevices("north", "", "moved", "moved-twice", "returned", "moving");
+        release(center, "moved", "south");
+        release(center, "moved-twice", "south");
+        release(center, "returned", "south");
+        center.deliverAllItems();
+        release(center, "moved-twice", "west");
+        release(center, "returned", "north");
+        center.deliverAllItems();
+        release(center, "moving", "south");
+
+        center.submit(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
+        center.sendEpoch("north");
+        center.deliverAllItems();
+
+        var registry = center.getCell("north").getRegistry();
+        assertThat(List.of("moved", "moved-twice", "moving", "returned"))
+                .map(deviceId -> registry.getDestinationRegion(center.getCellIndex("north", deviceId)))
+                .containsExactly("south", "west", "south", "");
+        assertThat(registry.getLastAdoptionMillis(center.getCellIndex("north", "moved")))
+                .isZero();
+        assertThat(center.findOwners("moved")).containsExactly("south");
+        assertThat(center.findOwners("returned")).containsExactly("north");
+        release(center, "moved", "north");
+        center.deliverAllItems();
+        assertThat(center.findOwners("moved")).containsExactly("north");
+    }
+
+    @Test
     void rebuildsACellWithItsRegistryBeforeItMayDispatch() {
         center.importDevices("north", "", "d1", "d2", "d3");
         center.submit(OperatorRequest.newBuilder()

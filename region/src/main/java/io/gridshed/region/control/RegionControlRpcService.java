@@ -74,6 +74,10 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
         sendResponse(observer, () -> {
+            // An answer acknowledges the change, but devices that this cell does not serve yet would not receive it.
+            if (!state.isDispatchEnabled()) {
+                throw createError(Status.UNAVAILABLE, "The cell has no epoch, or is being rebuilt");
+            }
             DeliverEventResponse.Builder response = DeliverEventResponse.newBuilder()
                     .setResult(control.deliverEvent(spec).join());
             state.findEvent(spec.getEventId())

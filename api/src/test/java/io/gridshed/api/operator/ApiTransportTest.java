@@ -1,0 +1,84 @@
+package io.gridshed.api.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Closer;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that loses power leaves its connections open and silent. */
+@Timeout(60)
+class ApiTransportTest {
+    private final Closer closer = Closer.create();
+
+    @TempDir
+    private Path dataDirectory;
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void sendsALongRequestToTheNextNodeAfterTheHedgeDelay() throws IOException {
+        ApiTransport transport = createTransport(startNode(_ -> {}), startNode(exchange -> {
+            exchange.sendResponseHeaders(200, 1);
+            exchange.getResponseBody().write(7);
+            exchange.close();
+        }));
+        ApiRequest request = ApiRequest.of("POST", "/")
+                .withAttemptTimeout(Duration.ofHours(1))
+                .withHedgeDelay(Duration.ofMillis(50));
+
+        assertThat(transport.openResponse(request).readAllBytes()).containsExactly(7);
+    }
+
+    @Test
+    void failsWhenABodyStopsBeforeItsEnd() throws IOException {
+        ApiTransport transport = createTransport(startNode(exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write(7);
+            exchange.getResponseBody().flush();
+        }));
+
+        InputStream body = transport.openResponse(ApiRequest.of("GET", "/").withAttemptTimeout(Duration.ofSeconds(1)));
+
+        assertThatThrownBy(body::readAllBytes).isInstanceOf(HttpTimeoutException.class);
+    }
+
+    private URI startNode(HttpHandler handler) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(ClusterLayout.LOOPBACK_ADDRESS, 0), 0, "/", handler);
+        server.start();
+        closer.register(() -> server.stop(0));
+        return URI.create("http://" + ClusterLayout.LOOPBACK_ADDRESS + ":"
+                + server.getAddress().getPort());
+    }
+
+    private ApiTransport createTransport(URI... nodes) throws IOException {
+        ClusterDirectory directory = ClusterDirectory.at(dataDirectory);
+        ClusterInitializer.initializeCluster(
+                directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
+        var transport = new ApiTransport(
+                List.of(nodes), directory.getSecrets().getAuthorityCertificateFile(), "token", Duration.ofSeconds(30));
+        closer.register(transport::close);
+        return transport;
+    }
+}

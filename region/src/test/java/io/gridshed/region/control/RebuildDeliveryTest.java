@@ -1,0 +1,75 @@
+package io.gridshed.region.control;
+
+import static io.gridshed.region.control.ControlMessages.createEnrollment;
+import static io.gridshed.region.control.ControlMessages.createEpochChange;
+import static io.gridshed.region.control.ControlMessages.createSpec;
+import static io.gridshed.region.control.ManualTimeSource.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.api.region.proto.DeliverEventResponse;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.replication.InMemoryLog;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RebuildDeliveryTest {
+    private final ManualTimeSource time = new ManualTimeSource();
+    private final RegionStateMachine state = new RegionStateMachine();
+    private final RegionClock clock = new RegionClock(time, 1, true);
+    private final DeviceObservations observations = new DeviceObservations();
+    private final ControlLog control =
+            new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
+    private final RegionControlRpcService service =
+            new RegionControlRpcService(control, new StatusReader("north-1", control, observations), _ -> {
+                throw new AssertionError("No quote is expected");
+            });
+
+    @Test
+    void acknowledgesNoEventUntilTheCellHasAllItsDevices() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        control.initializeCell("cell").join();
+        assertThat(deliverEvent()).isEqualTo(Status.Code.UNAVAILABLE);
+
+        RegistryChange.Builder epoch = createEpochChange("cell").toBuilder();
+        epoch.getSetEpochBuilder().setIsRebuild(true);
+        control.applyRegistryChange(epoch.build()).join();
+        control.applyRegistryChange(createEnrollment(2, 3)).join();
+        assertThat(deliverEvent()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(state.getEvents()).isEmpty();
+
+        control.applyRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(3)
+                        .setFinishRebuild(FinishRebuild.getDefaultInstance())
+                        .build())
+                .join();
+        assertThat(deliverEvent()).isEqualTo(Status.Code.OK);
+    }
+
+    private Status.Code deliverEvent() {
+        EventSpec spec = createSpec("E1", START_MILLIS);
+        var code = new CompletableFuture<Status.Code>();
+        service.deliverEvent(spec, new StreamObserver<>() {
+            @Override
+            public void onNext(DeliverEventResponse response) {}
+
+            @Override
+            public void onError(Throwable failure) {
+                code.complete(Status.fromThrowable(failure).getCode());
+            }
+
+            @Override
+            public void onCompleted() {
+                code.complete(Status.Code.OK);
+            }
+        });
+        return code.join();
+    }
+}
