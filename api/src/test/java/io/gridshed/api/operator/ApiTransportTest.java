@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.gridshed.api.cluster.ClusterInitializer;
@@ -64,8 +65,8 @@ class ApiTransportTest {
     }
 
     private URI startNode(HttpHandler handler) throws IOException {
-        HttpServer server =
-                HttpServer.create(new InetSocketAddress(ClusterLayout.LOOPBACK_ADDRESS, 0), 0, "/", handler);
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddresses.forString(ClusterLayout.LOOPBACK_ADDRESS), 0), 0, "/", handler);
         server.start();
         closer.register(() -> server.stop(0));
         return URI.create("http://" + ClusterLayout.LOOPBACK_ADDRESS + ":"
