@@ -34,3 +34,23 @@ At equal shed, a reserve scaled to the tank halves the crossings of a fixed marg
 sheds anything reaches zero, because draws are unbounded and unknown in advance. We took the cautious one: water heaters
 supply little of the target, and cold water is what makes residents leave a program. The price is a shed below the
 0.2-0.5 kW that field studies are said to report.
+
+### Why zero is out of reach
+
+A tank sheds only while its baseline would be heating, and is then colder than that baseline. If a draw begins now, both
+elements run at full power, so the curtailed tank stays the colder one. The draw takes out about 8 kW at 40 °C against the
+element's 4.5 kW, so both cool, and some length of draw takes one across the limit and not the other. Any shed therefore
+has a positive probability of a crossing, and only its size is a choice.
+
+We measured the cautious end, and one idea for beating the trade-off: start the element as soon as a draw has lasted three
+minutes. 200,000 tanks, of which 0.77% fall below 40 °C uncurtailed.
+
+| Reserve | Below 40 °C only because curtailed | Mean and largest depth, °C | Mean shed, W |
+|---|---|---|---|
+| 60 L (kept) | 125 (0.06%) | 0.6, 2.0 | 149 |
+| 60 L, and heat during a long draw | 106 | 0.6, 1.9 | 147 |
+| 80 L | 11 | 0.4, 1.2 | 55 |
+| 100 L | 1 | 0.4 | 9 |
+| 120 L | 0 | | 0 |
+
+Reacting to the draw gains little, because the reserve's threshold has usually started the element by then; we left it out.

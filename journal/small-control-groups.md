@@ -35,3 +35,31 @@ considered giving a shared interval to the earlier event, which credits an emerg
 displaced, and splitting it by curtailed seconds, which trusts a figure that the device reports. The interval goes to the event whose
 curtailment began last. This needs only the control log, and no entry after a window's end can change the outcome for it, so
 versions of the two events agree although their cuts differ.
+
+## A total that was 13% high, and was right
+
+In `random-faults.yaml` at 50,000 devices an event was verified at 109.7 kWh (100.8 to 118.6) against a truth of 97.0. We suspected
+the overlap with a second event, moved devices and late readings. But the live estimate, from the same controls, was below the
+truth, and 1.9 MW for the whole window is more than 97 kWh. The cancel had been sent at 180 s and acknowledged at 225 s. The
+report ended the true window at the first attempt, and the region rightly ended it when the cancel took effect. The report now
+takes the region's end, bounded by the first attempt and the response. The same seed then gave 127.8 against 128.2 kWh.
+
+Sampling noise is 4.5% at that size and hides any bias. So we repeated the run with loads that never switch, 3.2 kW of shed per
+device, and a rebound of 0.6 times the shed:
+
+| Event | Verified, kWh | 95% interval | Truth | Error |
+|---|---|---|---|---|
+| E1, overlapping E2 | 1,297.1 | 1,294.7 to 1,300.0 | 1,302.1 | -0.4% |
+| E2 | 139.1 | 138.3 to 139.2 | 138.2 | +0.6%, all of it rounding |
+| E3, 24 s after E1 | 882.5 | 879.2 to 886.5 | 837.2 | +5.4% |
+
+E1 is low, and rose by 1.9 kWh between its two versions. That fits readings of offline devices that had not arrived, which
+count as no shed; we did not check it further. E3 took 1,038 devices that were rebounding from E1, as were their controls.
+Curtailing them suppresses a rebound that we estimate at 58 kWh, against the 45 kWh of difference. The control group measures
+the effect of E3, whereas the simulator's truth compares with a home that no event ever touched. We kept the former: the grid
+did see that reduction.
+
+Reading the code for this found a real bias. A control that a concurrent event had taken was left out only until that event's
+window ended, and so came back for its restore (which lowers the baseline) and its rebound (which raises it). A displaced device's
+restore was likewise credited to the event that had lost it. A concurrent event now keeps its devices. An event that had finished
+before the survey does not, because its devices are in both arms, and often make up a whole stratum.

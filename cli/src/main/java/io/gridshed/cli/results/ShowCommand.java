@@ -97,8 +97,7 @@ final class ShowCommand extends OperatorCommand {
                     formatKilowattHours(regional.totals().shedWh()),
                     regional.totals().standardErrorWh() == 0
                             ? "-"
-                            : formatKilowattHours(regional.totals().shedHighWh()
-                                    - regional.totals().shedWh()),
+                            : formatKilowattHours(regional.totals().computeMarginWh()),
                     formatKilowattHours(regional.totals().reboundWh()),
                     regional.parameters().windowStart() + " to "
                             + regional.parameters().windowEnd());

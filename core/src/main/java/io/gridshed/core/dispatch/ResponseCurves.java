@@ -22,8 +22,8 @@ final class ResponseCurves {
     /** With fewer reporting controls, the variance of a mostly idle load is unreliable. */
     private static final int MINIMUM_CONTROL_COUNT = 100;
 
-    /** A ratio with a larger standard error is worse than the default. */
-    private static final double MAXIMUM_STANDARD_ERROR = 0.5;
+    /** A ratio with a larger standard error is worse than the default, even averaged over an hour. */
+    private static final double MAXIMUM_STANDARD_ERROR = 1;
 
     /** The first round relies on a single period, so that period must be more precise. */
     private static final double MAXIMUM_INITIAL_STANDARD_ERROR = 0.15;

@@ -60,6 +60,11 @@ public record ResultTotals(
                 flagCounts);
     }
 
+    /** Returns the distance from {@code shedWh} to the farther limit of the confidence interval. */
+    public long computeMarginWh() {
+        return Math.max(shedHighWh - shedWh, shedWh - shedLowWh);
+    }
+
     /** Adds totals whose sampling errors are independent. */
     public static ResultTotals sumTotals(List<ResultTotals> parts) {
         Map<String, Long> flagCounts = new TreeMap<>();
