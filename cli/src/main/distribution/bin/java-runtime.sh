@@ -28,8 +28,8 @@ run_cli() {
   shift
   local simulator_options=
   if [[ ${1:-} =~ ^(scenario|fleet|bench)$ ]]; then
-    # Millions of long-lived agents: a collector without concurrent work, a small young generation, few TLB misses.
-    simulator_options="-XX:+UseParallelGC -XX:InitialRAMPercentage=20 -XX:NewRatio=9 -XX:MetaspaceSize=256m"
+    # Millions of long-lived agents: a collector without concurrent work, a large young generation, few TLB misses.
+    simulator_options="-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=3 -XX:MetaspaceSize=256m"
     # Compile the branches that only an event takes, so that the first event does not deoptimize.
     simulator_options+=" -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
     [[ $OSTYPE != linux* ]] || simulator_options+=" -XX:+UseTransparentHugePages"

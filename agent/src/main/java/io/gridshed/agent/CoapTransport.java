@@ -33,6 +33,9 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** Whether a redirect arrived after the last failure of a node, which shows that UDP works. */
     private boolean isRedirected;
 
+    /** Whether the link has come up and no node has sent the current state since. */
+    private boolean isResuming;
+
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
         this.core = core;
         this.connectionId = connectionId;
@@ -86,6 +89,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             link.scheduleExchange(nowMillis);
         }
         keepalives.resetInterval(nowMillis);
+        roundTrip.clearSamples();
+        isResuming = true;
     }
 
     @Override
@@ -195,12 +200,18 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     private void recordFailure(NodeLink link, long nowMillis) {
         link.failedAttemptCount++;
-        if (link.failedAttemptCount >= PROMOTION_FAILURE_COUNT) {
-            links.promoteStandby(link, nowMillis);
-        }
+        promoteStandbyIfDue(nowMillis);
         if (link.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
             isRedirected = false;
             links.replaceFailedNode(link, nowMillis);
+        }
+    }
+
+    /** A device that is resuming has no evidence that its primary is alive, so one failure is enough. */
+    private void promoteStandbyIfDue(long nowMillis) {
+        NodeLink primary = links.getPrimary();
+        if (primary.failedAttemptCount >= (isResuming ? 1 : PROMOTION_FAILURE_COUNT)) {
+            links.promoteStandby(primary, nowMillis);
         }
     }
 
@@ -243,14 +254,19 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                 completeExchange(link, sentMillis, nowMillis);
                 boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
                 if (links.isPrimary(link)) {
+                    isResuming = false;
                     core.uploader.grantCredit(current.uploadCredit(), nowMillis);
                 }
+                promoteStandbyIfDue(nowMillis);
                 links.reviewNodes(nowMillis);
                 if (needsSync) {
                     reportStatus(nowMillis);
                 }
             }
-            case SyncReply.KeepaliveAck _ -> completeExchange(link, sentMillis, nowMillis);
+            case SyncReply.KeepaliveAck _ -> {
+                completeExchange(link, sentMillis, nowMillis);
+                promoteStandbyIfDue(nowMillis);
+            }
             case SyncReply.Redirect redirect -> followRedirect(link, redirect.nodeList(), nowMillis);
             case SyncReply.Unavailable unavailable -> {
                 links.promoteStandby(link, nowMillis);

@@ -5,6 +5,7 @@ final class RoundTripEstimator {
     private static final int INITIAL_TIMEOUT_MILLIS = 600;
     private static final int MIN_TIMEOUT_MILLIS = 300;
     private static final int MAX_TIMEOUT_MILLIS = 5_000;
+    private static final int CONGESTED_MILLIS = 400;
 
     private int smoothedMillis;
     private int variationMillis;
@@ -14,10 +15,18 @@ final class RoundTripEstimator {
         if (smoothedMillis == 0) {
             smoothedMillis = sampleMillis;
             variationMillis = sampleMillis / 2;
+        } else if (smoothedMillis > CONGESTED_MILLIS && sampleMillis < smoothedMillis / 3) {
+            // Congestion has ended. At one sample per keepalive, the usual gain would take minutes to follow.
+            smoothedMillis = 2 * sampleMillis;
+            variationMillis = sampleMillis;
         } else {
             variationMillis = (3 * variationMillis + Math.abs(smoothedMillis - sampleMillis)) / 4;
             smoothedMillis = (7 * smoothedMillis + sampleMillis + 4) / 8;
         }
+    }
+
+    void clearSamples() {
+        smoothedMillis = 0;
     }
 
     /** Returns 0 before the first sample. */

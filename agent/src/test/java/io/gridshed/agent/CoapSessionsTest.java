@@ -69,6 +69,31 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @Test
+    void promotesStandbyAfterOneTimeoutWhenItsLinkReturns() {
+        connectHome();
+        home.setLinkUp(false);
+        region.getNode(0).isUp = false;
+        home.setLinkUp(true);
+        network.runFor(1000);
+        assertThat(region.getNode(1).isPrimary).isTrue();
+    }
+
+    @Test
+    void retransmitsKeepaliveOnlyAfterSeconds() {
+        connectHome();
+        network.runFor(30_000);
+        TestNode primary = region.getNode(0);
+        primary.receivedKinds.clear();
+        network.runUntil(() -> primary.countReceived(MessageKind.SYNC) == 1, 60_000);
+        network.runFor(24_000);
+        primary.isUp = false;
+        network.runFor(1500);
+        primary.isUp = true;
+        assertThat(network.runUntil(() -> primary.countReceived(MessageKind.SYNC) == 2, 60_000))
+                .isBetween(1000L, 5000L);
+    }
+
+    @Test
     void promotesStandbyAtOnceIfPrimaryIsUnavailable() {
         connectHome();
         region.getNode(0).isAvailable = false;
