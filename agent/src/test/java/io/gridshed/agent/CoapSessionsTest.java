@@ -89,7 +89,8 @@ class CoapSessionsTest extends AgentTestBase {
         primary.isUp = false;
         network.runFor(1500);
         primary.isUp = true;
-        assertThat(network.runUntil(() -> primary.countReceived(MessageKind.SYNC) == 2, 60_000))
+        primary.receivedKinds.clear();
+        assertThat(network.runUntil(() -> primary.countReceived(MessageKind.SYNC) == 1, 60_000))
                 .isBetween(1000L, 5000L);
     }
 
