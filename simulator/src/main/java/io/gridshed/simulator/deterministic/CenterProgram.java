@@ -10,6 +10,10 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.DeviceService;
 import io.gridshed.center.service.EventService;
 import io.gridshed.center.service.ExemptionService;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
@@ -46,6 +50,16 @@ final class CenterProgram implements NodeProgram {
         exemptions = new ExemptionService(settings, replica);
         devices = new DeviceService(cluster.getConfig(), new ClusterSecrets(root), settings, replica, links);
         process.startThread(() -> Reconciler.start(replica, links, settings.rebalanceInterval()));
+    }
+
+    /** Imports a device that the directory knows into its last region. Call this on a simulated thread. */
+    void enrollAgain(String deviceId) {
+        DeviceDirectory directory = replica.read(CenterState::getDirectory);
+        int index = directory.findDeviceIndex(deviceId);
+        replica.append(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRegion(directory.getRegion(index))
+                        .addDevices(directory.getRecord(index))));
     }
 
     @Override

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.DeviceListRequest;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Scope;
 import io.gridshed.center.service.Caller;
 import io.gridshed.core.region.proto.LocalAction;
@@ -18,12 +20,13 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.scenario.OperatorStep;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Draws the operator's requests: events, amends, cancels, exemptions, moves and replays. */
+/** Draws the operator's requests: events, amends, cancels, exemptions, moves, removals and replays. */
 final class Workload {
     static final List<String> FEEDERS = List.of("feeder-a", "feeder-b");
     private static final String PRINCIPAL = "operator";
@@ -60,6 +63,7 @@ final class Workload {
                 this::cancelEvent,
                 this::exemptDevices,
                 this::moveDevices,
+                this::removeAndEnrollDevice,
                 operator::replayRequest);
         context.repeatDuringFaults(
                 START_DELAY_MICROS + 1,
@@ -128,7 +132,7 @@ final class Workload {
     }
 
     private void exemptDevices() {
-        List<String> deviceIds = chooseDeviceIds(Coverage.CURTAILED_DEVICE_EXEMPTED);
+        List<String> deviceIds = chooseDeviceIds(homes, Coverage.CURTAILED_DEVICE_EXEMPTED);
         ExemptionRequest request = ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, deviceIds, "simulation");
         var description = new Description(OperatorRecord.SET_EXEMPTION, null, deviceIds, null, null);
         if (random.drawBoolean(0.4)) {
@@ -146,7 +150,8 @@ final class Workload {
 
     private void moveDevices() {
         var request = new MoveRequest(
-                chooseDeviceIds(Coverage.CURTAILED_DEVICE_MOVED), random.chooseItem(SimulatedCluster.REGIONS));
+                chooseDeviceIds(homes.subList(1, homes.size()), Coverage.CURTAILED_DEVICE_MOVED),
+                random.chooseItem(SimulatedCluster.REGIONS));
         operator.sendRequest(
                 new Description(
                         OperatorRecord.MOVE_DEVICES, null, request.deviceIds(), null, request.destinationRegion()),
@@ -154,9 +159,27 @@ final class Workload {
                 (center, requestId) -> center.devices.moveDevices(new Caller(PRINCIPAL, requestId), request));
     }
 
+    /** Uses the one device that never moves, since a removed device gets no redirect to another region. */
+    private void removeAndEnrollDevice() {
+        SimulatedHome home = homes.getFirst();
+        context.observer().countCaseIf(home.isCurtailed(), Coverage.CURTAILED_DEVICE_REMOVED);
+        var request = new DeviceListRequest(List.of(home.deviceId));
+        Duration absence = Duration.ofMillis(random.nextLong(15_000));
+        operator.sendRequest(
+                new Description("remove_devices", null, request.deviceIds(), null, null),
+                cluster.getCenter(),
+                (center, requestId) -> {
+                    OperationResponse response =
+                            center.devices.removeDevices(new Caller(PRINCIPAL, requestId), request);
+                    center.getProcess().sleepFor(absence);
+                    center.enrollAgain(home.deviceId);
+                    return response;
+                });
+    }
+
     /** Prefers the first few devices, so that moves and exemptions of one device race each other. */
-    private List<String> chooseDeviceIds(Coverage curtailedCase) {
-        List<SimulatedHome> candidates = random.nextBoolean() ? homes.subList(0, 3) : homes;
+    private List<String> chooseDeviceIds(List<SimulatedHome> eligible, Coverage curtailedCase) {
+        List<SimulatedHome> candidates = random.nextBoolean() ? eligible.subList(0, 3) : eligible;
         List<SimulatedHome> chosen = random.shuffleItems(candidates).subList(0, random.drawBoolean(0.7) ? 1 : 2);
         chosen.forEach(home -> context.observer().countCaseIf(home.isCurtailed(), curtailedCase));
         return chosen.stream().map(home -> home.deviceId).toList();
