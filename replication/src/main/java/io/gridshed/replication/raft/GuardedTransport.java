@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -138,7 +139,10 @@ final class GuardedTransport implements ServerFactory {
     private CompletableFuture<AppendEntriesReplyProto> receiveEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
         checkAddressee(server, request.getServerRequest());
-        checkLeaderTerm(request.getLeaderTerm());
+        long minimumTerm = voteFilter.getMinimumLeaderTerm(directory.getFencedTerm());
+        if (request.getLeaderTerm() < minimumTerm) {
+            return CompletableFuture.completedFuture(createHigherTermReply(request, minimumTerm));
+        }
         AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
@@ -150,10 +154,30 @@ final class GuardedTransport implements ServerFactory {
     }
 
     private void checkLeaderTerm(long leaderTerm) throws IOException {
-        voteFilter.checkLeaderTerm(leaderTerm);
-        if (leaderTerm <= directory.getFencedTerm()) {
-            throw new IOException("leaderTerm=" + leaderTerm + " is not above fencedTerm=" + directory.getFencedTerm());
+        long minimumTerm = voteFilter.getMinimumLeaderTerm(directory.getFencedTerm());
+        if (leaderTerm < minimumTerm) {
+            throw new IOException("leaderTerm=" + leaderTerm + " is below minimumTerm=" + minimumTerm);
         }
+    }
+
+    /**
+     * Makes the leader step down. After a mere error, a leader that has a majority without this replica would keep its
+     * term, and this replica would never catch up.
+     */
+    private static AppendEntriesReplyProto createHigherTermReply(AppendEntriesRequestProto request, long term) {
+        RaftRpcRequestProto header = request.getServerRequest();
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(header.getRequestorId())
+                        .setReplyId(header.getReplyId())
+                        .setRaftGroupId(header.getRaftGroupId())
+                        .setCallId(header.getCallId()))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .setMatchIndex(-1)
+                .setFollowerCommit(-1)
+                .setIsHearbeat(request.getEntriesCount() == 0)
+                .build();
     }
 
     /**

@@ -35,12 +35,9 @@ public final class VoteFilter {
         }
     }
 
-    /** Checks the term of an append or a snapshot installation. */
-    public void checkLeaderTerm(long leaderTerm) throws IOException {
-        long minimumTerm = getBounds().minimumTerm();
-        if (leaderTerm < minimumTerm) {
-            throw new IOException("leaderTerm=" + leaderTerm + " is below minimumTerm=" + minimumTerm);
-        }
+    /** Returns the lowest term of an append or a snapshot installation that the replica may accept. */
+    public long getMinimumLeaderTerm(long fencedTerm) throws IOException {
+        return Math.max(getBounds().minimumTerm(), fencedTerm + 1);
     }
 
     private Bounds getBounds() throws IOException {

@@ -3,7 +3,6 @@ package io.gridshed.replication.raft;
 import static io.gridshed.replication.raft.TestGroup.awaitCondition;
 import static io.gridshed.replication.raft.TestGroup.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.replication.LogOptions;
 import java.io.IOException;
@@ -109,8 +108,7 @@ class FollowerAppendTest {
             try {
                 getResult(sendEntries(channel, TERM, 1, -1));
                 getResult(peers.fenceTerm(group.getPeer(0), TERM, TestGroup.TIMEOUT));
-                assertThatThrownBy(() -> getResult(sendEntries(channel, TERM, 2, -1)))
-                        .hasMessageContaining("fencedTerm=100");
+                assertRefusedWithHigherTerm(getResult(sendEntries(channel, TERM, 2, -1)));
             } finally {
                 channel.shutdownNow();
             }
@@ -120,14 +118,19 @@ class FollowerAppendTest {
             group.start(0);
             ManagedChannel newChannel = connect(group.getOptions(0));
             try {
-                assertThatThrownBy(() -> getResult(sendEntries(newChannel, TERM, 2, -1)))
-                        .hasMessageContaining("fencedTerm=100");
+                assertRefusedWithHigherTerm(getResult(sendEntries(newChannel, TERM, 2, -1)));
                 assertThat(getResult(sendEntries(newChannel, TERM + 1, 2, -1)).getMatchIndex())
                         .isEqualTo(1);
             } finally {
                 newChannel.shutdownNow();
             }
         }
+    }
+
+    private static void assertRefusedWithHigherTerm(AppendEntriesReplyProto reply) {
+        assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+        assertThat(reply.getTerm()).isEqualTo(TERM + 1);
+        assertThat(reply.getMatchIndex()).isNegative();
     }
 
     private static ManagedChannel connect(LogOptions options) {

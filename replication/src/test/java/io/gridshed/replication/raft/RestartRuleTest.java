@@ -111,16 +111,16 @@ class RestartRuleTest {
     void filterRefusesShortLogsOldTermsAndEverythingBeforeBounds() throws IOException {
         var filter = new VoteFilter();
         assertThatThrownBy(() -> filter.checkVote(createVote(9, 9, false))).isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> filter.checkLeaderTerm(9)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> filter.getMinimumLeaderTerm(0)).isInstanceOf(IOException.class);
 
         filter.updateBounds(new Bounds(4, TermIndex.valueOf(2, 9)));
 
         filter.checkVote(createVote(5, 9, false));
         filter.checkVote(createVote(4, 9, true));
-        filter.checkLeaderTerm(4);
+        assertThat(filter.getMinimumLeaderTerm(0)).isEqualTo(4);
         assertThatThrownBy(() -> filter.checkVote(createVote(4, 9, false))).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> filter.checkVote(createVote(5, 8, false))).isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> filter.checkLeaderTerm(3)).isInstanceOf(IOException.class);
+        assertThat(filter.getMinimumLeaderTerm(4)).isEqualTo(5);
     }
 
     private static RequestVoteRequestProto createVote(long term, long lastIndex, boolean isPreVote) {

@@ -110,6 +110,23 @@ class RestartTest {
     }
 
     @Test
+    void voterThatFencedTermOfRunningLeaderCatchesUp() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            long fencedTerm = group.getLog(leader).getStatus().term();
+            try (var peers = new PeerClient(group.getOptions(leader))) {
+                TestGroup.getResult(peers.fenceTerm(group.getPeer(follower), fencedTerm, TestGroup.TIMEOUT));
+            }
+
+            group.append(leader, "a");
+
+            assertThat(group.read(follower)).containsExactly("a");
+            assertThat(group.getLog(follower).getStatus().term()).isGreaterThan(fencedTerm);
+        }
+    }
+
+    @Test
     void servesWithoutLostVoterOnceOperatorAcceptsDataLoss() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
             group.append(0, "a");

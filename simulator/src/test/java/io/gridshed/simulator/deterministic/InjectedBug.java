@@ -17,7 +17,10 @@ public enum InjectedBug {
                     "isOpen",
                     code -> code.iconst_1().ireturn()),
             new Patch("replication.raft.VoteFilter", "checkVote", CodeBuilder::return_),
-            new Patch("replication.raft.VoteFilter", "checkLeaderTerm", CodeBuilder::return_)),
+            new Patch(
+                    "replication.raft.VoteFilter",
+                    "getMinimumLeaderTerm",
+                    code -> code.lconst_0().lreturn())),
     /** The agent takes its own clock for region time: regionTimeMillis = requestSentMillis. */
     EXPIRY_BY_WALL_CLOCK(
             Promise.P5,

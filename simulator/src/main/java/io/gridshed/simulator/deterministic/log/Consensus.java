@@ -7,6 +7,7 @@ import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -215,7 +216,12 @@ final class Consensus {
     }
 
     private void receiveAppend(Consensus sender, Append append) {
-        if (!passesLeaderFilter(append.term())) {
+        if (!voteFilter.isOpen()) {
+            return;
+        }
+        long minimumTerm = getMinimumLeaderTerm();
+        if (append.term() < minimumTerm) {
+            process.sendMessage(sender.process, () -> sender.observeTerm(minimumTerm));
             return;
         }
         observeTerm(append.term());
@@ -304,15 +310,11 @@ final class Consensus {
         }
     }
 
-    private boolean passesLeaderFilter(long leaderTerm) {
-        if (!voteFilter.isOpen() || leaderTerm <= disk.fencedTerm) {
-            return false;
-        }
+    private long getMinimumLeaderTerm() {
         try {
-            voteFilter.checkLeaderTerm(leaderTerm);
-            return true;
+            return voteFilter.getMinimumLeaderTerm(disk.fencedTerm);
         } catch (IOException e) {
-            return false;
+            throw new UncheckedIOException(e);
         }
     }
 
