@@ -39,6 +39,7 @@ request never takes effect. We answer 503, although the specification lists only
 
 Two less obvious paths also read as success: a repeated `DELETE` that gets 404, and a `GET` that gets 404. So the event
 stays as a tombstone, `DELETE` can be repeated, and `GET` shows the cancel period until every region has confirmed.
+The same holds after a restore from an older backup, which recovers the dispatch event but not its document: that gets 409.
 A pending `POST` does get 201, since a retry without an idempotency key would shed twice.
 
 ## Where the specification is ambiguous
@@ -66,7 +67,7 @@ file, with `date-time` formats and the payload enumerations. It is not in the re
 | `DELETE` while the region was paused | 503; 200 after it resumed |
 | Sent by Gridshed: 34 responses, 4 request bodies, 292 query parameters | 0 schema errors |
 
-ElaadNL's `openadr3-client` worked at the first attempt for tokens, programs and events. All 3 of its request bodies
+ElaadNL's `openadr3-client` (commit 0ec28b8) worked at the first attempt for tokens, programs and events. All 3 of its request bodies
 violate the schema, with `null` for absent fields that are not nullable, so a strict server would refuse it. Its report
 model accepts only `EVENT_PAYLOAD_DESCRIPTOR` in a report's descriptors, so it cannot read ours. We kept to the schema.
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.RegionViews;
 import io.gridshed.api.operator.Scope;
@@ -26,6 +27,7 @@ import io.gridshed.core.center.proto.TargetStep;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Turns the revisions of an OpenADR event into dispatch events. Each method commits one entry, which applies only if
@@ -129,6 +131,21 @@ final class EventDispatcher {
     static boolean isCancelledByOperator(EventRecord active) {
         return active.getIsCancelled()
                 || active.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+    }
+
+    /**
+     * Returns a link to the dispatch events that exist for {@code id}, which has no stored object. A center that was
+     * restored from a backup recovers later dispatch events from the regions, but not their OpenADR objects.
+     */
+    EventLink recoverLink(String id) {
+        List<String> eventIds = replica.read(state -> IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> getDispatchEventId(id, number))
+                .takeWhile(eventId -> state.getEvents().findEvent(eventId).isPresent())
+                .toList());
+        return EventLink.newBuilder()
+                .addAllEventIds(eventIds)
+                .setActiveEventId(Iterables.getLast(eventIds, ""))
+                .build();
     }
 
     Optional<EventRecord> findActiveEvent(EventLink link) {
@@ -240,7 +257,7 @@ final class EventDispatcher {
                 settings.getProgram(program.programName()).scope(),
                 settings.targets());
         return new EventRequest(
-                link.getEventIdsCount() == 0 ? base.getId() : base.getId() + "-" + (link.getEventIdsCount() + 1),
+                getDispatchEventId(base.getId(), link.getEventIdsCount() + 1),
                 "OpenADR: " + name,
                 scope,
                 step.getWatts() / 1e6,
@@ -251,6 +268,10 @@ final class EventDispatcher {
                 /* rampInS= */ null,
                 priority == null ? EventRequest.DEFAULT_PRIORITY : Math.max(0, HIGHEST_PRIORITY - priority),
                 /* confirm= */ true);
+    }
+
+    private static String getDispatchEventId(String id, int number) {
+        return number == 1 ? id : id + "-" + number;
     }
 
     /** A dispatch event's start, scope and priority are fixed. A change of one replaces the event. */

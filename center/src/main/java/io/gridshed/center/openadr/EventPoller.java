@@ -161,8 +161,10 @@ final class EventPoller {
     private void applyDocument(
             String remoteId, JsonNode document, @Nullable OpenAdrObject stored, Map<String, JsonNode> programs) {
         if (Documents.isCancellation(document)) {
-            if (stored != null && !stored.getLink().getIsCancelled()) {
-                dispatcher.cancelEvent(createCaller(), stored, /* isDeleted= */ false);
+            OpenAdrObject base = stored == null ? createBase(remoteId) : stored;
+            if ((stored != null || base.getLink().getEventIdsCount() > 0)
+                    && !base.getLink().getIsCancelled()) {
+                dispatcher.cancelEvent(createCaller(), base, /* isDeleted= */ false);
             }
             return;
         }
@@ -193,12 +195,11 @@ final class EventPoller {
     }
 
     private OpenAdrObject createBase(String remoteId) {
+        String id = RegionViews.deriveId("oe-", serverName + "/" + remoteId);
         return store
-                .createBase(
-                        OpenAdrObject.Type.TYPE_EVENT,
-                        RegionViews.deriveId("oe-", serverName + "/" + remoteId),
-                        createCaller().principal())
+                .createBase(OpenAdrObject.Type.TYPE_EVENT, id, createCaller().principal())
                 .toBuilder()
+                .setLink(dispatcher.recoverLink(id))
                 .setOrigin(PolledOrigin.newBuilder().setServerName(serverName).setRemoteId(remoteId))
                 .build();
     }

@@ -50,7 +50,7 @@ final class ServedEvents {
     OpenAdrObject getEvent(String eventId) {
         return store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
                 .filter(this::isVisible)
-                .orElseThrow(() -> ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_EVENT, eventId));
+                .orElseThrow(() -> createAbsenceProblem(eventId));
     }
 
     /** Returns also while delivery is pending, because a client that repeated the request would create a second event. */
@@ -114,7 +114,8 @@ final class ServedEvents {
     /** Runs {@code change} on the stored event, again if a step or another request came between, and awaits delivery. */
     private OpenAdrObject changeEvent(String eventId, Consumer<OpenAdrObject> change) {
         for (int attemptNumber = 1; ; attemptNumber++) {
-            OpenAdrObject base = store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId);
+            OpenAdrObject base = store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                    .orElseThrow(() -> createAbsenceProblem(eventId));
             try {
                 change.accept(base);
                 break;
@@ -147,6 +148,18 @@ final class ServedEvents {
     /** A deleted event disappears only when its cancel is in effect, because clients take absence for success. */
     private boolean isVisible(OpenAdrObject event) {
         return !event.getIsDeleted() || !findPendingRegions(event).isEmpty();
+    }
+
+    /** Clients take 404 for a cancel in effect, which is untrue while a dispatch event of that name runs on. */
+    private ProblemException createAbsenceProblem(String eventId) {
+        return dispatcher
+                .findActiveEvent(dispatcher.recoverLink(eventId))
+                .filter(event ->
+                        !event.getIsCancelled() && replica.getEpochMillis() < EventTable.getHardEndMillis(event))
+                .map(event -> ProblemType.REFUSED.createException(
+                        "event_id=%s is not a served OpenADR event, but has not ended; an operator must cancel it"
+                                .formatted(event.getEventId())))
+                .orElseGet(() -> ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_EVENT, eventId));
     }
 
     private Program getProgram(Event event) {

@@ -88,6 +88,18 @@ class PollingTest {
     }
 
     @Test
+    void adoptsAnEventThatWasRecoveredFromTheRegions() throws IOException {
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.createRecoveredEvent(EVENT_ID);
+
+        server.putEvent("e1", START, createEventDocument("p1", START, 700));
+        center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() == 700_000);
+        server.events.clear();
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @Test
     void findsAnEventOnTheSecondPageBehindDefectiveAndEndedOnes() throws IOException {
         for (int number = 0; number < 50; number++) {
             server.putEvent(

@@ -97,6 +97,14 @@ class ServerTest {
     }
 
     @Test
+    void deniesNoEventThatStillRuns() {
+        center.createRecoveredEvent("oe-1");
+
+        assertThat(center.sendRequest("DELETE", "/events/oe-1", "").status()).isEqualTo(409);
+        assertThat(center.sendGet("/events/oe-1").status()).isEqualTo(409);
+    }
+
+    @Test
     void revivesNoCancelledEvent() {
         String cancelledId = createEvent(NOW, 500);
         String overriddenId = createEvent(NOW, 500, 600);

@@ -15,6 +15,8 @@ import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.Scope;
 import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.CenterSettings;
@@ -23,6 +25,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.EventManifest;
@@ -176,6 +179,13 @@ final class TestCenter implements Closeable {
                 .counter();
         double runCount = runs.count();
         waitUntil().until(() -> runs.count() >= runCount + 2);
+    }
+
+    /** Creates a dispatch event without an OpenADR object, as a center has after a restore from an older backup. */
+    void createRecoveredEvent(String eventId) {
+        services.events()
+                .createEvent(
+                        new Caller("admin", eventId), EventRequest.of(eventId, Scope.ALL, 0.5, START.plusSeconds(600)));
     }
 
     void publishResult(String eventId, ResultStage stage, long shedWh) {

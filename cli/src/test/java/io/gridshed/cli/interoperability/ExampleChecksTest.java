@@ -7,17 +7,22 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ExampleLintTest {
+class ExampleChecksTest {
     @ParameterizedTest
     @ValueSource(
-            strings = {"black --check --diff", "flake8 --max-line-length=88", "mypy --strict --cache-dir=target/mypy"})
-    void acceptsTheExampleDevice(String tool, @TempDir Path outputDirectory) throws Exception {
+            strings = {
+                "black --check --diff",
+                "flake8 --max-line-length=88",
+                "mypy --strict --cache-dir=target/mypy",
+                "unittest discover"
+            })
+    void passesTheFormatterLintersAndUnitTests(String tool, @TempDir Path outputDirectory) throws Exception {
         ChildProcess.runCommand(
                 outputDirectory,
                 ImmutableList.<String>builder()
                         .add(ExampleDevice.PYTHON, "-m")
                         .addAll(Splitter.on(' ').split(tool))
-                        .add(ExampleDevice.SCRIPT.toString())
+                        .add(ExampleDevice.SCRIPT.getParent().toString())
                         .build());
     }
 }

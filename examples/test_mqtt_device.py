@@ -1,0 +1,72 @@
+"""Tests the example's rules for commands and the lease, on a manual clock."""
+
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from mqtt_device import Heater, Message
+
+REGION_TIME_MS = 1_800_000_000_000
+
+
+def create_command(index: int, action: str = "water_heater_shed") -> Message:
+    return {
+        "epoch": 1,
+        "index": index,
+        "action": action,
+        "release_at_ms": 0,
+        "not_before_ms": 0,
+        "expires_at_ms": REGION_TIME_MS + 600_000,
+        "deliver_by_ms": REGION_TIME_MS + 10_000,
+    }
+
+
+class HeaterTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.uptime_ms = 0
+        self.enterContext(
+            mock.patch("mqtt_device.get_uptime_ms", lambda: self.uptime_ms)
+        )
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.boot_heater()
+
+    def boot_heater(self) -> None:
+        self.uptime_ms = 0
+        self.heater = Heater(self.directory / "state.json", 300)
+        self.heater.clock_sample = (0, 0, REGION_TIME_MS)
+
+    def test_ignores_a_curtailment_older_than_a_release_after_a_reboot(self) -> None:
+        self.heater.apply_command(create_command(9, "release"))
+        self.boot_heater()
+        self.heater.apply_command(create_command(8))
+        self.assertFalse(self.heater.is_curtailing)
+
+    def test_discards_a_late_curtailment(self) -> None:
+        self.uptime_ms = 9_000
+        self.heater.apply_command(create_command(8))
+        self.assertFalse(self.heater.is_curtailing)
+        self.assertEqual(self.heater.state.index, 0)
+
+    def test_resumes_after_a_reboot_only_until_the_lease_has_ended(self) -> None:
+        self.heater.apply_command(create_command(8))
+        self.boot_heater()
+        self.heater.apply_command(create_command(8))
+        self.assertTrue(self.heater.is_curtailing)
+
+        self.uptime_ms = 598_500
+        self.heater.advance_time()
+        self.assertFalse(self.heater.is_curtailing)
+
+        self.boot_heater()
+        self.heater.apply_command(create_command(8))
+        self.assertFalse(self.heater.is_curtailing)
+
+    def test_records_only_whole_intervals(self) -> None:
+        for self.uptime_ms in range(0, 800_000, 1000):
+            self.heater.advance_time()
+        upload = self.heater.create_upload(12)
+        self.assertEqual(upload["first_interval_start_ms"], REGION_TIME_MS + 300_000)
+        self.assertEqual(
+            [reading["energy_wh"] for reading in upload["readings"]], [375]
+        )
