@@ -25,8 +25,12 @@ Only the last was built; the others were rejected by reasoning.
 | Store locally, and forward a copy | Needs no memory for a queue, but two regions hold the interval that contains the move, and both could credit it |
 | An outbox in the readings log, instead of the store | Each reading is in one store. Delivery is at least once, and the store's rule of the first value makes that exactly once. |
 
-A region knows only from whom it adopted a device, so a reading travels back one move at a time. Each step leads to an
-earlier period of ownership, so it cannot loop. The outbox is in the heap and limited to 256 MiB. Beyond that, the
+A region knows only from whom it adopted a device, so a reading travels back one move at a time. We first argued that each step leads to an
+earlier period of ownership and so cannot loop. That fails for a rebuilt cell to which the device has returned: it knows
+only the later adoption, and sends the reading back. Each chunk now carries the sender's adoption time, and the receiver
+passes it on only to an adoption that is no later.
+
+The outbox is in the heap and limited to 256 MiB. Beyond that, the
 affected uploads stay on their devices: the one case in which a cell waits for another.
 
 ## Chunks that cannot be stored

@@ -38,6 +38,9 @@ public interface DeviceRegistry {
      */
     String getFormerRegion(int deviceIndex, long timeMillis);
 
+    /** Returns the time of the adoption to which {@link #getFormerRegion} refers, or 0 if there is none. */
+    long getNextAdoptionMillis(int deviceIndex, long timeMillis);
+
     /** Returns the region to which the device moved, or the empty string if it is owned or was removed. */
     String getDestinationRegion(int deviceIndex);
 

@@ -9,6 +9,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads whichever {@link DeviceTable} is current, so that callers may keep it across a snapshot restore. */
 public final class DeviceTableView implements DeviceRegistry {
+    private static final int NO_PERIOD = -1;
+
     private final Supplier<DeviceTable> table;
 
     public DeviceTableView(Supplier<DeviceTable> table) {
@@ -57,16 +59,16 @@ public final class DeviceTableView implements DeviceRegistry {
 
     @Override
     public String getFormerRegion(int deviceIndex, long timeMillis) {
-        if (isOwnedAt(deviceIndex, timeMillis)) {
-            return "";
-        }
         Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
-        for (int period = 0; period < ownership.getSourceRegionsCount(); period++) {
-            if (ownership.getBoundaryMillis(2 * period) > timeMillis) {
-                return ownership.getSourceRegions(period);
-            }
-        }
-        return "";
+        int period = findNextPeriod(ownership, timeMillis);
+        return period == NO_PERIOD ? "" : ownership.getSourceRegions(period);
+    }
+
+    @Override
+    public long getNextAdoptionMillis(int deviceIndex, long timeMillis) {
+        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
+        int period = findNextPeriod(ownership, timeMillis);
+        return period == NO_PERIOD ? 0 : ownership.getBoundaryMillis(2 * period);
     }
 
     @Override
@@ -151,5 +153,15 @@ public final class DeviceTableView implements DeviceRegistry {
 
     private int getValue(DeviceField field, int deviceIndex) {
         return table.get().getValue(field, deviceIndex);
+    }
+
+    /** Returns the first period of ownership after {@code timeMillis}, unless that time is within a period. */
+    private static int findNextPeriod(Ownership ownership, long timeMillis) {
+        long passedCount = ownership.getBoundaryMillisList().stream()
+                .filter(boundaryMillis -> boundaryMillis <= timeMillis)
+                .count();
+        return passedCount % 2 == 0 && passedCount / 2 < ownership.getSourceRegionsCount()
+                ? (int) (passedCount / 2)
+                : NO_PERIOD;
     }
 }

@@ -89,6 +89,10 @@ public final class ReadingChunk {
         return firstIntervalStartMillis;
     }
 
+    public long getLastIntervalStartMillis() {
+        return getEndMillis() - 1000L * intervalSeconds;
+    }
+
     /** Returns the end of the last interval. */
     public long getEndMillis() {
         return firstIntervalStartMillis + readingCount * 1000L * intervalSeconds;

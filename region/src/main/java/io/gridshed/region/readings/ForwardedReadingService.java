@@ -3,16 +3,16 @@ package io.gridshed.region.readings;
 import io.gridshed.api.readings.proto.ForwardedReadings;
 import io.gridshed.api.readings.proto.ForwardingReply;
 import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogUnavailableException;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.CompletionException;
 
 /** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */
 public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
@@ -27,12 +27,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
 
     @Override
     public void forwardReadings(ForwardedReadings request, StreamObserver<ForwardingReply> observer) {
-        try {
-            observer.onNext(storeReadings(request));
-            observer.onCompleted();
-        } catch (CompletionException | LogUnavailableException e) {
-            observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
-        }
+        RpcResponses.sendResponse(observer, () -> storeReadings(request));
     }
 
     /** Returns once the readings are durable. Readings that are past retention are dropped. */
@@ -42,6 +37,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
         if (!control.isClockValid() || !control.getState().isDispatchEnabled()) {
             throw new LogUnavailableException("The cell has no valid region time, or is being rebuilt");
         }
+        DeviceRegistry registry = control.getState().getRegistry();
         var reply = ForwardingReply.newBuilder();
         var batch = new ReadingBatch();
         for (int chunkIndex = 0; chunkIndex < request.getChunksCount(); chunkIndex++) {
@@ -50,11 +46,15 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
                     forwarded.getEncoded().toByteArray(),
                     0,
                     forwarded.getEncoded().size());
-            int deviceIndex = control.getState().getRegistry().findDeviceIndex(forwarded.getDeviceId());
+            int deviceIndex = registry.findDeviceIndex(forwarded.getDeviceId());
             if (sink.findRejection(chunk) == UploadRejection.EXPIRED) {
                 continue;
             }
-            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+            // A rebuilt cell to which the device has returned knows only that later adoption, and would send the chunk
+            // back.
+            if (deviceIndex == DeviceIdTable.NOT_FOUND
+                    || registry.getNextAdoptionMillis(deviceIndex, chunk.getLastIntervalStartMillis())
+                            > forwarded.getAdoptionMillis()) {
                 reply.addUnknownChunkIndexes(chunkIndex);
             } else if (sink.hasCapacityFor(deviceIndex, chunk)) {
                 batch.add(deviceIndex, chunk);

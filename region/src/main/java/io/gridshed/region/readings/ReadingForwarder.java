@@ -79,7 +79,10 @@ public final class ReadingForwarder {
                     ByteBuffer.wrap(batch.getPackedChunks().toByteArray()),
                     (deviceIndex, bytes, offset, length) -> request.addChunksBuilder()
                             .setDeviceId(registry.getDeviceId(deviceIndex))
-                            .setEncoded(ByteString.copyFrom(bytes, offset, length)));
+                            .setEncoded(ByteString.copyFrom(bytes, offset, length))
+                            .setAdoptionMillis(registry.getNextAdoptionMillis(
+                                    deviceIndex,
+                                    ReadingChunk.parse(bytes, offset, length).getLastIntervalStartMillis())));
         }
         ForwardingReply reply = destination.apply(request.build());
 

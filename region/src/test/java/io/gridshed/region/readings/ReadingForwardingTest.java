@@ -131,6 +131,34 @@ class ReadingForwardingTest {
     }
 
     @Test
+    void endsForwardingAtRebuiltOwnerToWhichDeviceHasReturned() throws IOException {
+        moveDevice(north, south, toMillis(2));
+        var rebuilt = new Cell("north");
+        moveDevice(south, rebuilt, toMillis(5));
+        rebuilt.upload(ALL_READINGS);
+        rebuilt.deliverTo(south);
+        south.deliverTo(rebuilt);
+
+        assertThat(rebuilt.readings.getOutbox().getSizeBytes()).isZero();
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+        assertThat(south.readValues()).containsExactly(0, 1, 2, 3, 4);
+        assertThat(rebuilt.readValues()).containsExactly(5, 6, 7);
+    }
+
+    @Test
+    void passesReadingsOnThroughIntermediateOwner() {
+        moveDevice(north, south, toMillis(2));
+        moveDevice(south, west, toMillis(4));
+        west.upload(ALL_READINGS);
+        west.deliverTo(south);
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(0, 1);
+        assertThat(south.readValues()).containsExactly(2, 3);
+        assertThat(west.readValues()).containsExactly(4, 5, 6, 7);
+    }
+
+    @Test
     void fullOutboxDefersOnlyReadingsOfOtherRegionsUntilRetentionEmptiesIt() {
         moveDevice(north, south, toMillis(3));
         while (south.readings.getOutbox().getSizeBytes() < OUTBOX_CAPACITY_BYTES) {
