@@ -54,13 +54,47 @@ homes found 10-40% errors with adjustments too.
   bias of -0.70% at 200,000 physical devices; a quarter gives -0.51%. (The water heater model changed between the two.)
 - **A lower target overrides the minimum on time.** Otherwise an operator who corrects a slip would wait minutes.
 
-## Open: the interval at 5M devices
+## The estimate that was 0.3% high
 
-It covered the truth in 99.6% of rounds for the physical fleet and 86% for the statistical one, against 93.5% and 94.7%
-at 200,000. The statistical estimate is 0.3% of the target high over five seeds, which matters only where the standard
-error is that small. We have not found the cause. The interval includes half of the drift extrapolation as an error term,
-added after a single physical run at 3M covered 85%; the five-seed figure suggests that this was noise and the term is
-too large for that fleet.
+At 5M devices the interval covered the truth in 86% of rounds for the statistical fleet, and the estimate was 0.3% of the
+target high. Five seeds at 5M cannot separate that from noise, because errors persist for minutes. A fleet whose loads never
+switch (`steady`) can, at 100,000 devices and in seconds: bias 0.19%, coverage 51%.
+
+The cause was in both simulators. An appliance stopped shedding at the moment of a resident's override, but the agent learned of
+it at its next wake-up, 13 s later on average. The estimator extrapolates decay over the age of the reports and leaves opt-outs
+out of that, since a device reports them at once. With overrides reported when they happen, the steady fleet has a bias of
+0.02% and a coverage of 98%. The estimator is unchanged. A real device that reports overrides late will bring the bias back.
+
+Five seeds at 5M then still showed 0.21% and 91%, which looked like a second cause. It was the seeds: 64 seeds at 1M give
+-0.01% ± 0.04 and 95.7%.
+
+The interval includes half of the drift extrapolation as an error term, added after a single physical run at 3M covered 85%.
+That was probably noise too, and the term makes the interval too wide for the physical fleet at 5M.
+
+After an outage of a third of a region, the statistical fleet's interval covers only 81% at 5M, with no bias in the mean. The
+variance of the imputed rebound is probably understated. That is open.
+
+## A wider deadband for releases
+
+On real processes at 200,000 devices, the statistical fleet left the 5% band in 4 of 76 minutes, all of them high and late in the
+event, when three quarters of the devices had been used. A release that only follows noise costs a device and starts a rebound, so
+we tried a wider deadband on that side. Closed loop, 200,000 statistical devices, 32 seeds:
+
+| Release above, in standard errors | Within 2% | Within 5% | Bias |
+|---|---|---|---|
+| 0.25 (kept) | 70.2% | 96.4% | -0.2% |
+| 1 | 68.6% | 97.2% | +0.7% |
+| 2 | 60.7% | 95.1% | +1.4% |
+
+It trades noise for bias, and the physical fleet did not change. The fifth seed of those real runs was lost with its machine. The
+real runs in docs/dispatch.md predate the change against windup below, and the two `long-hold` series also the prompt overrides.
+
+## Windup behind a slow gateway
+
+On a saturated machine with 1M devices, the controller had assigned 616,000 devices where 262,000 sufficed. It took a command
+as lost after 15 s and selected a replacement, which joined the same queue. A device that still reports has not lost its command,
+so it now counts as in flight for up to 5 minutes. In the closed loop, a stall of 100 s overshot by 45% before, and is within 10%
+now. A device that is silent for a minute still counts as lost: nothing distinguishes it from one in an outage.
 
 ## Preview
 
@@ -71,3 +105,24 @@ to 46%, and we see no way to know a fleet's decay without curtailing it. A small
 
 One false alarm: previews were 10% low on the study's second day only. The study had enrolled each device with the rated
 power of its first day's appliance, and then drew new appliances.
+
+After an event that took every device, previews were 33% low in hour 3. We had blamed the noise of a 2% control group. The cause
+was the rule that discarded a sample with fewer than 300 reports in an arm: the minimum holdout is 150, so whole device types fell
+back to the default, even batteries, whose controls have no variance. Samples now carry a standard error, and events are combined
+by a Kalman filter. Each change by itself, for 400,000 physical devices, in hours 1, 2 and 3:
+
+| Step | Error after an event that took every device |
+|---|---|
+| At least 300 reports | -0.1%, +0.3%, -34% |
+| Weighted by precision; a standard error of the ratio under 0.5 | +1.1%, +5.7%, -4.9% |
+| Samples dated by their reports, not by the round | +0.2%, +1.5%, -8.5% |
+| A standard error under 1 | +0.2%, +2.2%, -7.0% |
+
+Hour 3 is a seventh of hour 1, so 7% of it is 1% of the initial capacity. We did not shrink measurements toward the default:
+each five-minute period is noisy by itself, and shrinking each would bias their mean.
+
+The capacity for the whole event used to be the lowest hour with every device commanded at the start: 66 MW for a fleet that then
+held 192 MW, and zero under a duration limit shorter than the event. Rounds start devices as they need them, so the quote now does
+the same on the response curve, which is a deconvolution. Devices that reach their duration limit stay in the measured cohort, so
+the curve includes their rebound. Their release is reported at once while other reports are 13 s old, which probably explains
+why the hour that contains it is underestimated.

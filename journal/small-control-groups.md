@@ -23,10 +23,13 @@ is 3.5%, and 1.2% at 200,000, so a small demo cannot be expected to land within 
 Rounding each device once looked harmless. But without profiles every device of a stratum has the same baseline and an integer
 reading, so all of them round in the same direction, by up to 0.5 Wh. That is up to 1% of a 9-minute event at 0.32 kW per device,
 and less for longer events or with profiles. Dithering would remove it, but then two identical homes would be paid differently and
-a row could not be checked by hand. We keep the plain rule and add each stratum's squared rounding error to its variance.
+a row could not be checked by hand. We keep the plain rule.
 
-This treats strata as independent. In a very large simulated fleet, equal strata of different regions have nearly the same mean and
-can round the same way, so the interval may be too narrow for a short event. That has not been measured above 200,000 devices.
+At first each stratum's squared rounding error was added to its variance. That treats strata as independent, but at 5M devices equal
+strata of different regions have nearly the same mean and round the same way. The error is not random at all: the verifier knows it
+exactly. Totals now state it, with its sign, and the interval is centered on the unrounded sum. At 5M devices a 9-minute window has
+almost none, because the thermostats' baseline happens to be 240.0 Wh; at 10 minutes it is 266.67 Wh, and the total is 0.33% high in
+the mean of 40 seeds, which `rounding_error_wh` reports to the second decimal.
 
 ## One interval, two events
 
