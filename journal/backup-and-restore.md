@@ -73,6 +73,26 @@ directory assigns to it and it lacks. After that, 20,000 histories passed; the s
 Reading that failure showed another case, which the test cannot reach: a device known only to a lost cell is imported again
 into a surviving region, whose epoch is lower than the one it holds. Every cell now gets a new epoch after a center's restore.
 
+## A drill on separate machines
+
+Nine nodes (a center and two regions, three voters each) ran on six 2-core virtual machines, with 6,000 devices from
+`fleet run` on a seventh. One backup was taken during an event. Then the event was raised, 52 devices were moved, and 722 were
+exempted, later 1,500 more. The same backup was restored three times, once each. Times include the start of the command's JVM.
+
+| Lost | `backup restore` | Afterwards |
+|---|---|---|
+| One region | 2.9 s | Epoch 1 became 4. All 2,901 devices had applied a release 3.6 s after `region rebuild` began. An export of an earlier result passed `results audit`. |
+| The center | 3.9 s | It listed both later exemptions, the move and a later event. An amend and a cancel took effect. |
+| Everything | 3.3 s | Events were refused until the rebuild. The exemptions, entered again, were pending until then. All 6,000 devices came back, the moved ones too. |
+
+The fleet's history had 132,938 rows. No sequence number had two contents, nothing was sent to a region's devices between its
+loss and its rebuild (73 s and 111 s), and none of the 2,222 exempted devices was sent a curtailment after its acknowledgement,
+while events commanded 1,759 and 2,983 others. `history check` agreed for P1 to P6; `fleet run` records no operator requests, so
+we wrote those records from the log of the commands.
+
+With 200,000 devices and no readings, on a busy shared machine, a backup took 9.6 s and 14 MB, restoring the center and one
+region 7.9 s, and the rebuild 7.2 s. Nothing larger has been measured, nor a backup with days of readings.
+
 ## Not solved
 
 - The center's own result versions and audit records after the backup are gone, and their numbers recur. Hashes kept outside

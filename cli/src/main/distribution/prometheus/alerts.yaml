@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "The {{ $labels.log }} log of {{ $labels.site }} has no leader."
           runbook: a-site-has-no-quorum
+      - alert: GridshedCenterDown
+        expr: absent(gridshed_log_leader{log="center"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the center answers."
+          runbook: the-center-is-down
       - alert: GridshedFrequentElections
         expr: max by (site, log) (changes(gridshed_log_term[15m])) > 5
         labels: {severity: warning}
