@@ -256,6 +256,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+            <!-- One test JVM per 8 cores, and at least one: the end-to-end tests start clusters of their own. -->
+            <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
           </configuration>
