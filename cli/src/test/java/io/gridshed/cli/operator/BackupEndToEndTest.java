@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.api.node.NodeContext;
 import io.gridshed.cli.Main;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.region.control.RegionControl;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -144,7 +147,22 @@ class BackupEndToEndTest {
         var output = cluster.runCli("backup restore --site", String.join(",", sites), backup);
         assertThat(output.exitStatus()).as(output.err()).isZero();
         for (String site : sites) {
+            if (!site.equals("center")) {
+                checkGatewayHasNoBarrier(site);
+            }
             cluster.startSite(site);
+        }
+    }
+
+    /** The gateway answers a device only after a read barrier. */
+    private void checkGatewayHasNoBarrier(String region) throws IOException {
+        try (var context = NodeContext.open(cluster.directory, region + "-1");
+                var control = RegionControl.start(context, new DeviceObservations())) {
+            assertThat(control.getLog().awaitReady()).succeedsWithin(InProcessCluster.TIMEOUT);
+            assertThat(control.startReadBarrier())
+                    .failsWithin(InProcessCluster.TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("restored from a backup");
         }
     }
 
