@@ -2,7 +2,6 @@ package io.gridshed.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +14,7 @@ public final class InMemoryLog implements ReplicatedLog {
 
     private final StateMachine stateMachine;
     private final Leadership leadership = new Leadership();
-    private final List<byte[]> entries = new ArrayList<>();
+    private long appliedIndex;
     private boolean isAvailable = true;
 
     public InMemoryLog(StateMachine stateMachine) {
@@ -29,14 +28,13 @@ public final class InMemoryLog implements ReplicatedLog {
         if (!isAvailable) {
             return failAsUnavailable();
         }
-        entries.add(entry);
-        long index = entries.size();
+        long index = ++appliedIndex;
         return CompletableFuture.completedFuture(new AppliedEntry(index, stateMachine.apply(index, entry)));
     }
 
     @Override
     public synchronized CompletableFuture<Long> readBarrier() {
-        return isAvailable ? CompletableFuture.completedFuture((long) entries.size()) : failAsUnavailable();
+        return isAvailable ? CompletableFuture.completedFuture(appliedIndex) : failAsUnavailable();
     }
 
     @Override
@@ -47,7 +45,7 @@ public final class InMemoryLog implements ReplicatedLog {
     @Override
     public synchronized LogStatus getStatus() {
         boolean isLeader = leadership.isLeader();
-        return new LogStatus(NODE_ID, true, isLeader, isLeader ? NODE_ID : null, 1, entries.size(), List.of());
+        return new LogStatus(NODE_ID, true, isLeader, isLeader ? NODE_ID : null, 1, appliedIndex, List.of());
     }
 
     @Override
@@ -81,19 +79,12 @@ public final class InMemoryLog implements ReplicatedLog {
         leadership.update(isLeader);
     }
 
-    /** Returns a log that has replayed this one's entries into the empty {@code replica}, as after a restart. */
-    public synchronized InMemoryLog replayInto(StateMachine replica) {
-        var log = new InMemoryLog(replica);
-        entries.forEach(entry -> log.append(entry).join());
-        return log;
-    }
-
     /** Returns a log whose {@code replica} was restored from a snapshot written to the empty {@code directory}. */
     public synchronized InMemoryLog restoreInto(StateMachine replica, Path directory) throws IOException {
         stateMachine.captureSnapshot().writeTo(directory);
         replica.restoreSnapshot(directory);
         var log = new InMemoryLog(replica);
-        log.entries.addAll(entries);
+        log.appliedIndex = appliedIndex;
         return log;
     }
 

@@ -56,10 +56,6 @@ public record NodeConfig(
         return new InetSocketAddress(bindHost, getPort(port));
     }
 
-    public InetSocketAddress getPublicAddress(NodePort port) {
-        return new InetSocketAddress(publicHost, getPort(port));
-    }
-
     /** Returns the base address of the node's operator API. */
     @JsonIgnore
     public URI getOperatorUri() {

@@ -1,6 +1,8 @@
 package io.gridshed.center.log;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import io.gridshed.api.node.Futures;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -75,7 +77,7 @@ public final class CenterReplica {
     }
 
     public void awaitBarrier() {
-        Futures.join(log.readBarrier());
+        Futures.awaitResult(log.readBarrier());
     }
 
     /**
@@ -97,7 +99,7 @@ public final class CenterReplica {
 
     /** Commits {@code content}, and returns the state machine's result. */
     public byte[] append(CenterEntry.Builder content) {
-        return Futures.join(appendAsync(content)).result();
+        return Futures.awaitResult(appendAsync(content)).result();
     }
 
     public CompletableFuture<AppliedEntry> appendAsync(CenterEntry.Builder content) {
@@ -110,10 +112,6 @@ public final class CenterReplica {
 
     /** Parses the result of a request or an import. */
     public static Decision parseDecision(byte[] result) {
-        try {
-            return Decision.parseFrom(result);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The state machine returned a malformed decision", e);
-        }
+        return parseMessage(Decision.parser(), result, "The decision");
     }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.center.log;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -45,12 +46,7 @@ public final class CenterStateMachine implements StateMachine {
 
     @Override
     public byte[] apply(long index, byte[] entry) {
-        CenterEntry parsed;
-        try {
-            parsed = CenterEntry.parseFrom(entry);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The center entry at index=" + index + " is malformed", e);
-        }
+        CenterEntry parsed = parseMessage(CenterEntry.parser(), entry, "The center entry at index=" + index);
         return read(current -> {
             changed.signalAll();
             return current.applyEntry(parsed);

@@ -35,7 +35,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         request -> store.listObjects(OpenAdrObject.Type.TYPE_PROGRAM).stream()
                                 .filter(program -> matchesTargets(request, program))),
                 defineRoute("POST", "/programs", "Create a program (status 201)", request -> {
-                    Caller caller = getCaller(request);
+                    Caller caller = Caller.fromRequest(request);
                     OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_PROGRAM, caller);
                     store.commitObject(caller, "create_program", reviseProgram(base, request));
                     return store.getServedObject(OpenAdrObject.Type.TYPE_PROGRAM, base.getId());
@@ -46,13 +46,15 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         path,
                         "Replace a program",
                         request -> store.commitObject(
-                                getCaller(request), "replace_program", reviseProgram(getProgram(request), request))),
+                                Caller.fromRequest(request),
+                                "replace_program",
+                                reviseProgram(getProgram(request), request))),
                 defineRoute(
                         "DELETE",
                         path,
                         "Delete a program that has no events",
                         request -> store.commitObject(
-                                getCaller(request),
+                                Caller.fromRequest(request),
                                 "delete_program",
                                 store.reviseObject(getProgram(request)).setIsDeleted(true))));
     }
@@ -71,7 +73,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         "POST",
                         "/events",
                         "Create an event (status 201)",
-                        request -> events.createEvent(getCaller(request), readDocument(request))),
+                        request -> events.createEvent(Caller.fromRequest(request), readDocument(request))),
                 defineEventRoute(
                         "GET", path, "Read an event", request -> events.getEvent(request.getPathParameter("eventID"))),
                 defineEventRoute(
@@ -107,7 +109,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         "POST",
                         "/reports",
                         "Store a report (status 201)",
-                        request -> reports.createReport(getCaller(request), readDocument(request))),
+                        request -> reports.createReport(Caller.fromRequest(request), readDocument(request))),
                 defineRoute(
                         "GET",
                         path,
@@ -118,12 +120,15 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                         path,
                         "Replace a report that the caller posted",
                         request -> reports.replaceReport(
-                                getCaller(request), request.getPathParameter("reportID"), readDocument(request))),
+                                Caller.fromRequest(request),
+                                request.getPathParameter("reportID"),
+                                readDocument(request))),
                 defineRoute(
                         "DELETE",
                         path,
                         "Delete a report that the caller posted",
-                        request -> reports.deleteReport(getCaller(request), request.getPathParameter("reportID"))));
+                        request -> reports.deleteReport(
+                                Caller.fromRequest(request), request.getPathParameter("reportID"))));
     }
 
     private OpenAdrObject getProgram(Request request) {
@@ -198,9 +203,5 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
 
     private static JsonNode readDocument(Request request) throws IOException {
         return request.readJson(JsonNode.class);
-    }
-
-    private static Caller getCaller(Request request) {
-        return new Caller(request.getPrincipal().name(), request.getIdempotencyKey());
     }
 }

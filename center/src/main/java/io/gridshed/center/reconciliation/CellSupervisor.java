@@ -1,9 +1,9 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.api.node.Futures;
 import io.gridshed.api.region.proto.ListLocalActionsResponse;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.log.Futures;
 import io.gridshed.core.center.CellTable;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CellIdentity;
@@ -89,7 +89,7 @@ final class CellSupervisor {
         }
         CellRecord cell = getCell();
         if (cell.getCellId().equals(cellId)) {
-            ControlResult result = Futures.join(link.applyChange(CellTable.createEpochChange(cell)));
+            ControlResult result = Futures.awaitResult(link.applyChange(CellTable.createEpochChange(cell)));
             RejectedChangeException.checkAccepted(link.getRegion(), result);
             LOG.info("region={} has epoch={} (cell_id={})", link.getRegion(), cell.getInitialEpoch(), cellId);
             link.fetchStatus();

@@ -2,8 +2,8 @@ package io.gridshed.center.reconciliation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.gridshed.api.node.Futures;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.log.Futures;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.OutboxItem;
@@ -88,7 +88,7 @@ final class OutboxDeliverer {
 
     private boolean isCommitted(Attempt attempt) {
         if (attempt.answer().isDone()) {
-            RejectedChangeException.checkAccepted(link.getRegion(), Futures.join(attempt.answer()));
+            RejectedChangeException.checkAccepted(link.getRegion(), Futures.awaitResult(attempt.answer()));
             return true;
         }
         RegistryChange change = attempt.item().getChange();
@@ -120,7 +120,7 @@ final class OutboxDeliverer {
         ControlResult result;
         do {
             attempt = inFlight.removeFirst();
-            result = Futures.join(attempt.answer());
+            result = Futures.awaitResult(attempt.answer());
             RejectedChangeException.checkAccepted(link.getRegion(), result);
         } while (!attempt.item().getChange().hasReleaseDevices()
                 && !inFlight.isEmpty()

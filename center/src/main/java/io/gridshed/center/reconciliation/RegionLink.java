@@ -1,6 +1,7 @@
 package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.ImmutableList;
+import io.gridshed.api.node.Futures;
 import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.api.region.proto.GetDeviceStatusRequest;
 import io.gridshed.api.region.proto.GetEventStatusRequest;
@@ -15,7 +16,6 @@ import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.region.proto.RoundDevices;
 import io.gridshed.api.rpc.SiteCaller;
-import io.gridshed.center.log.Futures;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
@@ -85,7 +85,7 @@ public final class RegionLink {
     public RegionStatus fetchStatus() {
         long sentNanos = timeSource.getMonotonicNanos();
         try {
-            RegionStatus status = Futures.join(call(
+            RegionStatus status = Futures.awaitResult(call(
                     callTimeout,
                     HEDGE_DELAY,
                     stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
@@ -122,14 +122,14 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setRoundNumber(round)
                 .build();
-        return Futures.join(call(
+        return Futures.awaitResult(call(
                 isCutOff ? callTimeout : STREAM_TIMEOUT,
                 CHANGE_HEDGE_DELAY,
                 stub -> ImmutableList.copyOf(stub.getRoundDevices(request))));
     }
 
     DeliverEventResponse deliverEvent(EventSpec spec) {
-        return Futures.join(call(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
+        return Futures.awaitResult(call(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
     }
 
     CompletableFuture<ControlResult> applyChange(RegistryChange change) {
@@ -140,7 +140,7 @@ public final class RegionLink {
         var request = ListLocalActionsRequest.newBuilder()
                 .setAfterSequence(afterSequence)
                 .build();
-        return Futures.join(call(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
+        return Futures.awaitResult(call(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
     }
 
     private <R> CompletableFuture<R> query(Function<RegionControlServiceBlockingStub, R> request) {

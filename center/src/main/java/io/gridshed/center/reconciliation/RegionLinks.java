@@ -1,9 +1,9 @@
 package io.gridshed.center.reconciliation;
 
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.node.Futures;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.rpc.SiteCaller;
-import io.gridshed.center.log.Futures;
 import io.gridshed.core.time.TimeSource;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -72,7 +72,7 @@ public final class RegionLinks {
         List<String> unreachableRegions = new ArrayList<>();
         calls.forEach((region, call) -> {
             try {
-                answers.put(region, Futures.join(call));
+                answers.put(region, Futures.awaitResult(call));
             } catch (StatusRuntimeException e) {
                 Status.Code code = e.getStatus().getCode();
                 if (code != Status.Code.NOT_FOUND) {

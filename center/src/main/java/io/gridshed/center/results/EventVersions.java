@@ -1,7 +1,8 @@
 package io.gridshed.center.results;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.common.collect.Iterables;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.results.RegionResultsClient;
 import io.gridshed.api.results.ResultEncoding;
@@ -158,13 +159,10 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         version.regions()
                 .forEach(
                         regional -> entry.addRegionalManifests(regional.signed().toProto()));
-        try {
-            return ResultEntryOutcome.parseFrom(log.appendEntry(entry.build().toByteArray()))
-                    .getRejection()
-                    .isEmpty();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The outcome for event_id=" + manifest.eventId() + " is malformed", e);
-        }
+        byte[] outcome = log.appendEntry(entry.build().toByteArray());
+        return parseMessage(ResultEntryOutcome.parser(), outcome, "The outcome for event_id=" + manifest.eventId())
+                .getRejection()
+                .isEmpty();
     }
 
     private static ResultVersion parseEntry(EventVersionEntry entry) {

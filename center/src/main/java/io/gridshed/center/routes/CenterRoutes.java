@@ -72,30 +72,30 @@ public final class CenterRoutes {
                         Role.DISPATCHER,
                         "Create an event",
                         EventRequest.class,
-                        (request, body) -> events.createEvent(getCaller(request), body)),
+                        (request, body) -> events.createEvent(Caller.fromRequest(request), body)),
                 defineChange(
                         "PATCH",
                         "/v1/events/{event_id}",
                         Role.DISPATCHER,
                         "Amend an event",
                         AmendRequest.class,
-                        (request, body) ->
-                                events.amendEvent(getCaller(request), request.getPathParameter("event_id"), body)),
+                        (request, body) -> events.amendEvent(
+                                Caller.fromRequest(request), request.getPathParameter("event_id"), body)),
                 defineChange(
                         "POST",
                         "/v1/events/{event_id}/cancel",
                         Role.DISPATCHER,
                         "Cancel an event",
                         CancelRequest.class,
-                        (request, body) ->
-                                events.cancelEvent(getCaller(request), request.getPathParameter("event_id"), body)),
+                        (request, body) -> events.cancelEvent(
+                                Caller.fromRequest(request), request.getPathParameter("event_id"), body)),
                 defineChange(
                         "POST",
                         "/v1/cancel-all",
                         Role.DISPATCHER,
                         "Cancel every event",
                         CancelRequest.class,
-                        (request, body) -> events.cancelAllEvents(getCaller(request), body)),
+                        (request, body) -> events.cancelAllEvents(Caller.fromRequest(request), body)),
                 Route.define("GET", "/v1/events", Role.VIEWER, "List events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
@@ -164,21 +164,21 @@ public final class CenterRoutes {
                         Role.ADMINISTRATOR,
                         "Move devices to another region",
                         MoveRequest.class,
-                        (request, body) -> devices.moveDevices(getCaller(request), body)),
+                        (request, body) -> devices.moveDevices(Caller.fromRequest(request), body)),
                 defineChange(
                         "POST",
                         "/v1/device-removals",
                         Role.ADMINISTRATOR,
                         "Remove devices",
                         DeviceListRequest.class,
-                        (request, body) -> devices.removeDevices(getCaller(request), body)),
+                        (request, body) -> devices.removeDevices(Caller.fromRequest(request), body)),
                 defineChange(
                         "POST",
                         "/v1/key-rotations",
                         Role.ADMINISTRATOR,
                         "Revoke the keys of devices and derive new ones",
                         DeviceListRequest.class,
-                        (request, body) -> devices.rotateKeys(getCaller(request), body)));
+                        (request, body) -> devices.rotateKeys(Caller.fromRequest(request), body)));
     }
 
     private static List<Route> createLimitRoutes(ExemptionService exemptions, ProgramService programs) {
@@ -189,7 +189,7 @@ public final class CenterRoutes {
                         Role.DISPATCHER,
                         "Add an exemption or an opt-out",
                         ExemptionRequest.class,
-                        (request, body) -> exemptions.addExemption(getCaller(request), body)),
+                        (request, body) -> exemptions.addExemption(Caller.fromRequest(request), body)),
                 Route.define("GET", "/v1/exemptions", Role.VIEWER, "List the exemptions and opt-outs in force")
                         .respondWithPage(
                                 Exemption.class, request -> exemptions.listExemptions(request.getPageRequest())),
@@ -201,15 +201,15 @@ public final class CenterRoutes {
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> exemptions.removeExemption(
-                                        getCaller(request), request.getPathParameter("exemption_id"))),
+                                        Caller.fromRequest(request), request.getPathParameter("exemption_id"))),
                 defineChange(
                         "PUT",
                         "/v1/programs/{name}",
                         Role.ADMINISTRATOR,
                         "Set a program's limits",
                         ProgramLimits.class,
-                        (request, body) ->
-                                programs.putProgram(getCaller(request), request.getPathParameter("name"), body)),
+                        (request, body) -> programs.putProgram(
+                                Caller.fromRequest(request), request.getPathParameter("name"), body)),
                 Route.define("GET", "/v1/programs", Role.VIEWER, "List programs")
                         .respondWithPage(
                                 ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
@@ -222,14 +222,15 @@ public final class CenterRoutes {
                         .acceptJson(TokenRequest.class)
                         .respondWithJson(
                                 TokenDetails.class,
-                                request -> tokens.issueToken(getCaller(request), request.readJson(TokenRequest.class))),
+                                request -> tokens.issueToken(
+                                        Caller.fromRequest(request), request.readJson(TokenRequest.class))),
                 Route.define("GET", "/v1/tokens", Role.ADMINISTRATOR, "List tokens")
                         .respondWithPage(TokenDetails.class, request -> tokens.listTokens(request.getPageRequest())),
                 Route.define("DELETE", "/v1/tokens/{token_id}", Role.ADMINISTRATOR, "Revoke a token")
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> tokens.revokeToken(
-                                        getCaller(request),
+                                        Caller.fromRequest(request),
                                         request.getPrincipal().tokenId(),
                                         request.getPathParameter("token_id"))),
                 Route.define("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
@@ -259,7 +260,7 @@ public final class CenterRoutes {
                 .respondWithJson(OperationResponse.class, request -> {
                     String region = request.getPathParameter("region");
                     return regions.rebuildCell(
-                            getCaller(request),
+                            Caller.fromRequest(request),
                             region,
                             request.getBooleanQueryParameter("exemptions_reconciled"),
                             listResultVersions.apply(region));
@@ -289,9 +290,5 @@ public final class CenterRoutes {
         return Route.define(method, path, role, summary)
                 .acceptJson(bodyType)
                 .respondWithJson(OperationResponse.class, request -> change.apply(request, request.readJson(bodyType)));
-    }
-
-    private static Caller getCaller(Request request) {
-        return new Caller(request.getPrincipal().name(), request.getIdempotencyKey());
     }
 }

@@ -2,12 +2,12 @@ package io.gridshed.center.service;
 
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.node.Futures;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.log.Futures;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -149,8 +149,8 @@ public final class DeviceImporter {
         }
 
         private void awaitCommit(Append append) throws IOException {
-            Decision decision =
-                    CenterReplica.parseDecision(Futures.join(append.result()).result());
+            Decision decision = CenterReplica.parseDecision(
+                    Futures.awaitResult(append.result()).result());
             if (decision.hasRefusal()) {
                 conflict = decision.getRefusal().getDetail();
             }

@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.protocol.message.Limits.checkRange;
 
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.ControlEntry;
@@ -171,11 +172,5 @@ public final class RegionInputs {
 
     private static void checkDuration(String name, long durationMillis) {
         checkRange(name, durationMillis, 0, MAX_DURATION.toMillis());
-    }
-
-    private static void checkRange(String name, long value, long minimum, long maximum) {
-        if (value < minimum || value > maximum) {
-            throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + ".." + maximum);
-        }
     }
 }

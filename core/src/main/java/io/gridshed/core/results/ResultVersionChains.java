@@ -1,9 +1,9 @@
 package io.gridshed.core.results;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.ImmutableList;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.EventVersionSnapshot;
@@ -21,12 +21,7 @@ public final class ResultVersionChains implements CenterExtension {
     /** Applies an {@link EventVersionEntry}, and returns a {@link ResultEntryOutcome}. */
     @Override
     public synchronized byte[] applyEntry(byte[] entry) {
-        EventVersionEntry version;
-        try {
-            version = EventVersionEntry.parseFrom(entry);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A result entry of byteCount=" + entry.length + " is malformed", e);
-        }
+        EventVersionEntry version = parseMessage(EventVersionEntry.parser(), entry, "A result entry");
         List<EventVersionEntry> versions = getVersions(version.getEventId());
         String newestHash = versions.isEmpty()
                 ? ""
@@ -61,12 +56,7 @@ public final class ResultVersionChains implements CenterExtension {
 
     @Override
     public synchronized void restoreSnapshot(byte[] bytes) {
-        EventVersionSnapshot snapshot;
-        try {
-            snapshot = EventVersionSnapshot.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The result snapshot of byteCount=" + bytes.length + " is malformed", e);
-        }
+        EventVersionSnapshot snapshot = parseMessage(EventVersionSnapshot.parser(), bytes, "The result snapshot");
         checkState(
                 snapshot.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
                 "The result snapshot has the unsupported format_version=%s",

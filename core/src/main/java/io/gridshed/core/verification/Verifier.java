@@ -45,10 +45,6 @@ public final class Verifier {
                 : methodCalendar;
     }
 
-    public VerificationParameters getParameters() {
-        return parameters;
-    }
-
     /** Returns every range of intervals that a row can depend on. The ranges may overlap. */
     public List<IntervalRange> listInputRanges() {
         return days.stream().map(ReferenceDay::loadedIntervals).toList();

@@ -1,8 +1,8 @@
 package io.gridshed.core.center;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A center state with real region state machines, between which a test moves messages by hand. */
+/** A center state with real region state machines, between which a test delivers each message explicitly. */
 final class CenterFixture {
     static final long START_MILLIS = 1_800_000_000_000L;
     static final List<String> REGIONS = List.of("north", "south", "west");
@@ -200,10 +200,6 @@ final class CenterFixture {
     }
 
     private static Decision parseDecision(byte[] bytes) {
-        try {
-            return Decision.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
-        }
+        return parseMessage(Decision.parser(), bytes, "The decision");
     }
 }

@@ -18,7 +18,6 @@ public final class Coap {
     public static final int CODE_POST = 0x02;
     public static final int CODE_PUT = 0x03;
     public static final int CODE_CHANGED = 0x44;
-    public static final int CODE_BAD_REQUEST = 0x80;
     public static final int CODE_UNAUTHORIZED = 0x81;
     public static final int CODE_NOT_FOUND = 0x84;
 

@@ -1,7 +1,8 @@
 package io.gridshed.region.control;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.EventRevision;
@@ -233,11 +234,7 @@ public final class ControlLog implements ControlPlane {
     }
 
     private static ControlResult parseResult(AppliedEntry applied) {
-        try {
-            return ControlResult.parseFrom(applied.result());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("The result at index=" + applied.index() + " is malformed", exception);
-        }
+        return parseMessage(ControlResult.parser(), applied.result(), "The result at index=" + applied.index());
     }
 
     /** Devices repeat their opt-outs and due work stays due, so a failed append needs no other handling. */

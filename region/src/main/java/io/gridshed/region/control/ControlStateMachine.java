@@ -1,7 +1,8 @@
 package io.gridshed.region.control;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.common.collect.AbstractIterator;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -31,11 +32,8 @@ public final class ControlStateMachine implements StateMachine {
 
     @Override
     public byte[] apply(long index, byte[] entry) {
-        try {
-            return state.applyEntry(index, ControlEntry.parseFrom(entry)).toByteArray();
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("The control log entry at index=" + index + " is malformed", exception);
-        }
+        ControlEntry parsed = parseMessage(ControlEntry.parser(), entry, "The control log entry at index=" + index);
+        return state.applyEntry(index, parsed).toByteArray();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.api.readings.proto.ReadingFileReply;
 import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc;
+import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
@@ -13,10 +14,8 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;
-import java.util.concurrent.CompletionException;
 
 /** Checks and stores the readings that operators import or correct. Calls block; they run on virtual threads. */
 final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsServiceImplBase {
@@ -34,12 +33,12 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     @Override
     public void checkReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        respond(observer, () -> resolveRuns(request));
+        answerCall(observer, () -> resolveRuns(request));
     }
 
     @Override
     public void storeReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        respond(observer, () -> {
+        answerCall(observer, () -> {
             ReadingBatch batch = resolveRuns(request);
             if (request.hasCorrection()) {
 
@@ -99,15 +98,10 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                 : "lines " + run.getFirstLine() + " to " + run.getLastLine();
     }
 
-    private static void respond(StreamObserver<ReadingFileReply> observer, Runnable action) {
-        try {
+    private static void answerCall(StreamObserver<ReadingFileReply> observer, Runnable action) {
+        RpcResponses.sendResponse(observer, () -> {
             action.run();
-            observer.onNext(ReadingFileReply.getDefaultInstance());
-            observer.onCompleted();
-        } catch (StatusRuntimeException e) {
-            observer.onError(e);
-        } catch (CompletionException e) {
-            observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
-        }
+            return ReadingFileReply.getDefaultInstance();
+        });
     }
 }

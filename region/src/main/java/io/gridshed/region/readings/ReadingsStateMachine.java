@@ -2,11 +2,11 @@ package io.gridshed.region.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.readings.ChangeIndex;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
@@ -24,7 +24,6 @@ import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,10 +195,6 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     }
 
     private static ReadingsEntry parseEntry(byte[] bytes) {
-        try {
-            return ReadingsEntry.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
+        return parseMessage(ReadingsEntry.parser(), bytes, "A readings log entry");
     }
 }

@@ -1,8 +1,9 @@
 package io.gridshed.region.results;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.api.config.RegionConfig;
 import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.core.readings.ReadingSource;
@@ -306,15 +307,12 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     private static long getAcceptedIndex(AppliedEntry applied) {
-        try {
-            String rejection = ResultEntryOutcome.parseFrom(applied.result()).getRejection();
-            if (!rejection.isEmpty()) {
-                throw Status.UNAVAILABLE.withDescription(rejection).asRuntimeException();
-            }
-            return applied.index();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException(
-                    "The outcome of the entry at index=" + applied.index() + " is malformed", e);
+        String rejection = parseMessage(
+                        ResultEntryOutcome.parser(), applied.result(), "The outcome at index=" + applied.index())
+                .getRejection();
+        if (!rejection.isEmpty()) {
+            throw Status.UNAVAILABLE.withDescription(rejection).asRuntimeException();
         }
+        return applied.index();
     }
 }

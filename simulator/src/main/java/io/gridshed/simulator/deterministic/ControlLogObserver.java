@@ -1,6 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import io.gridshed.core.region.Bitmaps;
@@ -10,21 +11,17 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
-import java.io.UncheckedIOException;
 
 /** Traces the committed entries of one region's control log, and counts the rounds that lost a race. */
 record ControlLogObserver(String region, RunObserver observer) {
     void observeEntry(byte[] content, AppliedEntry applied) {
-        try {
-            ControlEntry entry = ControlEntry.parseFrom(content);
-            ControlResult result = ControlResult.parseFrom(applied.result());
-            observer.writeTrace(() -> "%s commits index=%d %s -> %s"
-                    .formatted(region, applied.index(), describeEntry(entry), formatMessage(result)));
-            if (entry.hasRound()) {
-                countRound(entry.getRound(), result);
-            }
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
+        ControlEntry entry = parseMessage(ControlEntry.parser(), content, "The entry at index=" + applied.index());
+        ControlResult result =
+                parseMessage(ControlResult.parser(), applied.result(), "The result at index=" + applied.index());
+        observer.writeTrace(() -> "%s commits index=%d %s -> %s"
+                .formatted(region, applied.index(), describeEntry(entry), formatMessage(result)));
+        if (entry.hasRound()) {
+            countRound(entry.getRound(), result);
         }
     }
 

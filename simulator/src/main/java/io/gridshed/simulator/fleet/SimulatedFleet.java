@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet;
 
-import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import io.gridshed.api.node.Futures;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
@@ -28,7 +28,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -164,7 +163,7 @@ public final class SimulatedFleet implements Fleet {
         try (Closer closer = Closer.create()) {
             groups.forEach(closer::register);
             closer.register(mqttConnector);
-            joinResult(CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new)));
+            Futures.awaitResult(CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new)));
             options.history().appendRecord(HistoryFile.SIMULATOR, createSimulatorRecord());
         }
     }
@@ -220,16 +219,7 @@ public final class SimulatedFleet implements Fleet {
         List<CompletableFuture<T>> results = groups.stream()
                 .map(group -> group.getLoop().submitCall(() -> query.apply(group)))
                 .toList();
-        return results.stream().map(SimulatedFleet::joinResult).toList();
-    }
-
-    private static <T extends @Nullable Object> T joinResult(CompletableFuture<T> result) {
-        try {
-            return result.join();
-        } catch (CompletionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw e;
-        }
+        return results.stream().map(Futures::awaitResult).toList();
     }
 
     private static @Nullable MqttConnector createMqttConnector(FleetOptions options, BitSet runningDevices)

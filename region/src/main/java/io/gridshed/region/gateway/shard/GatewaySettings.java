@@ -1,6 +1,7 @@
 package io.gridshed.region.gateway.shard;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.protocol.message.Limits.checkRange;
 
 /**
  * The keys under {@code settings.gateway} in cluster.yaml.
@@ -60,9 +61,5 @@ public record GatewaySettings(
         checkRange("device_requests_per_s", deviceRequestsPerS, 1, 1000);
         checkRange("device_request_burst", deviceRequestBurst, 4, 10_000);
         checkRange("max_mqtt_connection_count", maxMqttConnectionCount, 0, 10_000_000);
-    }
-
-    private static void checkRange(String key, int value, int minimum, int maximum) {
-        checkArgument(value >= minimum && value <= maximum, "%s=%s is outside %s..%s", key, value, minimum, maximum);
     }
 }

@@ -29,10 +29,6 @@ public final class EventQueue {
         return nowMicros;
     }
 
-    public long getScheduledCount() {
-        return scheduledCount;
-    }
-
     public void scheduleTask(long delayMicros, Runnable task) {
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduledCount++, task));
     }
