@@ -77,7 +77,7 @@ public final class CenterNode implements AutoCloseable {
                 CenterReplica.create(stateMachine, log, clock, context.config().getRegionNames());
         closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.create(context, settings, replica, links);
-        Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.rehearseEvent(context, links));
+        Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.warmUpEventPath(context, links));
         closer.register(warmUp::interrupt);
         registerMetrics(context, services.regions());
         CenterResults results = CenterResults.start(

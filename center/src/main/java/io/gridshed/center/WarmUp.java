@@ -33,7 +33,7 @@ final class WarmUp {
     private WarmUp() {}
 
     /** Waits until a region has an epoch, which a quote needs. */
-    static void rehearseEvent(NodeContext context, RegionLinks links) {
+    static void warmUpEventPath(NodeContext context, RegionLinks links) {
         try {
             while (links.listLinks().stream()
                     .flatMap(link -> link.getLastContact().stream())

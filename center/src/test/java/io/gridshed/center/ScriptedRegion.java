@@ -32,7 +32,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
-        respond(
+        sendResponse(
                 observer,
                 () -> RegionStatus.newBuilder()
                         .setCellId("cell")
@@ -49,7 +49,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
-        respond(
+        sendResponse(
                 observer,
                 () -> CapacityQuote.newBuilder()
                         .setCapacityWatts(capacityWatts)
@@ -59,7 +59,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
-        respond(observer, () -> {
+        sendResponse(observer, () -> {
             EventSpec applied = events.merge(
                     spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
             return DeliverEventResponse.newBuilder()
@@ -70,7 +70,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
-        respond(observer, () -> {
+        sendResponse(observer, () -> {
             synchronized (this) {
                 if (change.getCenterSequence() > getLastSequence()) {
                     appliedChanges.add(change);
@@ -85,7 +85,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
-        respond(
+        sendResponse(
                 observer,
                 () -> RegionEventStatus.newBuilder()
                         .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
@@ -98,7 +98,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
         return appliedChanges.isEmpty() ? 0 : appliedChanges.getLast().getCenterSequence();
     }
 
-    private <T> void respond(StreamObserver<T> observer, Supplier<T> response) {
+    private <T> void sendResponse(StreamObserver<T> observer, Supplier<T> response) {
         if (isReachable) {
             observer.onNext(response.get());
             observer.onCompleted();

@@ -15,7 +15,7 @@ public final class DurableFiles {
     private DurableFiles() {}
 
     /** Makes the content of a file, or the entries of a directory, survive a power loss. */
-    public static void sync(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
@@ -24,7 +24,7 @@ public final class DurableFiles {
     /** Syncs {@code directory} and everything below it. */
     public static void syncTree(Path directory) throws IOException {
         for (Path path : listTree(directory)) {
-            sync(path);
+            syncPath(path);
         }
     }
 

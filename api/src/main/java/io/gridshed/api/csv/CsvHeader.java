@@ -20,7 +20,8 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
     /** Consumes {@code lines} up to and including the header. */
-    static CsvHeader find(BufferedReader lines, String sourceName, List<String> requiredColumns) throws IOException {
+    static CsvHeader findHeader(BufferedReader lines, String sourceName, List<String> requiredColumns)
+            throws IOException {
         List<String> fewestMissing = requiredColumns;
         long closestLineNumber = 0;
         String line;

@@ -67,7 +67,7 @@ public final class CsvReader implements Closeable {
 
     private CsvReader(BufferedReader lines, String sourceName, List<String> requiredColumns) throws IOException {
         this.sourceName = sourceName;
-        header = CsvHeader.find(lines, sourceName, requiredColumns);
+        header = CsvHeader.findHeader(lines, sourceName, requiredColumns);
         lineNumber = header.lineNumber();
         parser = FACTORY.createParser(lines);
         parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(header.separator()));

@@ -29,8 +29,8 @@ import java.util.Locale;
  * and an unknown or repeated key is an error.
  */
 public final class Mappers {
-    public static final ObjectMapper JSON = configure(JsonMapper.builder());
-    public static final ObjectMapper YAML = configure(YAMLMapper.builder()
+    public static final ObjectMapper JSON = configureMapper(JsonMapper.builder());
+    public static final ObjectMapper YAML = configureMapper(YAMLMapper.builder()
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .enable(YAMLGenerator.Feature.MINIMIZE_QUOTES)
             .enable(YAMLGenerator.Feature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS));
@@ -80,7 +80,7 @@ public final class Mappers {
         return (keyPath.isEmpty() ? "" : keyPath + ": ") + message;
     }
 
-    private static <M extends ObjectMapper, B extends MapperBuilder<M, B>> M configure(B builder) {
+    private static <M extends ObjectMapper, B extends MapperBuilder<M, B>> M configureMapper(B builder) {
         return builder.propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .enumNamingStrategy(name -> name.toLowerCase(Locale.ROOT))
                 .addModule(new JavaTimeModule())

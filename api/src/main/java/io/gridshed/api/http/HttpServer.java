@@ -69,7 +69,9 @@ public final class HttpServer implements AutoCloseable {
             config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
             for (Route route : routes) {
                 config.routes.addHttpHandler(
-                        HandlerType.findOrCreate(route.method()), route.path(), exchange -> serve(route, exchange));
+                        HandlerType.findOrCreate(route.method()),
+                        route.path(),
+                        exchange -> serveRequest(route, exchange));
             }
         });
     }
@@ -137,14 +139,14 @@ public final class HttpServer implements AutoCloseable {
         });
     }
 
-    private void serve(Route route, Context exchange) {
+    private void serveRequest(Route route, Context exchange) {
         Timer.Sample sample = Timer.start(metrics);
         exchange.header("X-Content-Type-Options", "nosniff")
                 .header("Cache-Control", "no-store")
                 .header("Content-Security-Policy", ConsoleFiles.CONTENT_SECURITY_POLICY);
         long maxDiscardedBytes = 0;
         try {
-            var request = new Request(exchange, route, authorize(route, exchange));
+            var request = new Request(exchange, route, authorizeRequest(route, exchange));
             maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
@@ -163,7 +165,7 @@ public final class HttpServer implements AutoCloseable {
                 Integer.toString(exchange.statusCode())));
     }
 
-    private @Nullable Principal authorize(Route route, Context exchange) {
+    private @Nullable Principal authorizeRequest(Route route, Context exchange) {
         Role requiredRole = route.requiredRole();
         if (requiredRole == null) {
             return null;

@@ -35,11 +35,11 @@ public final class OfflineActions {
         Path directory = Files.createDirectories(nodeDirectory.resolve(DIRECTORY_NAME));
         var stored = new StoredAction(FORMAT_VERSION, "os:" + System.getProperty("user.name"), action, arguments);
         Path temporary = Files.write(directory.resolve("action.tmp"), Mappers.JSON.writeValueAsBytes(stored));
-        DurableFiles.sync(temporary);
+        DurableFiles.syncPath(temporary);
         Files.move(
                 temporary, directory.resolve(UUID.randomUUID() + "." + FILE_EXTENSION), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(directory);
-        DurableFiles.sync(nodeDirectory);
+        DurableFiles.syncPath(directory);
+        DurableFiles.syncPath(nodeDirectory);
     }
 
     /** Starts a thread that records the stored actions, and retries until the log is available or it is interrupted. */

@@ -9,7 +9,7 @@ public enum EventState {
     ENDED,
     CANCELLED;
 
-    public static EventState at(long nowMillis, long startMillis, long endMillis, long hardEndMillis) {
+    public static EventState computeState(long nowMillis, long startMillis, long endMillis, long hardEndMillis) {
         if (nowMillis < startMillis) {
             return SCHEDULED;
         }

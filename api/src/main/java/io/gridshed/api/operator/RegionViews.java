@@ -78,7 +78,7 @@ public final class RegionViews {
     public static EventState getState(EventSpec spec, long nowMillis) {
         return spec.getIsCancelled()
                 ? EventState.CANCELLED
-                : EventState.at(
+                : EventState.computeState(
                         nowMillis,
                         spec.getStartMillis(),
                         spec.getEndMillis(),

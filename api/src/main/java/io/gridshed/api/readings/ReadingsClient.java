@@ -29,18 +29,18 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
             Path file, @Nullable ZoneId timeZone, @Nullable String region, boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
-        return send(ApiRequest.of("POST", IMPORT_PATH), upload);
+        return sendFile(ApiRequest.of("POST", IMPORT_PATH), upload);
     }
 
     public ReadingFileReport correctReadings(Upload upload, String reason, String idempotencyKey) {
-        return send(
+        return sendFile(
                 ApiRequest.of("POST", CORRECTION_PATH)
                         .withQuery("reason", reason)
                         .withIdempotencyKey(idempotencyKey),
                 upload);
     }
 
-    private ReadingFileReport send(ApiRequest target, Upload upload) {
+    private ReadingFileReport sendFile(ApiRequest target, Upload upload) {
         ApiRequest request = target.withQuery("file_name", upload.file().getFileName())
                 .withQuery("time_zone", upload.timeZone())
                 .withQuery("region", upload.region())

@@ -37,7 +37,7 @@ final class EventDeliverer {
                 IDLE_TIMEOUT, state -> !listStartableDeliveries(state).isEmpty());
         for (EventTable.Delivery delivery : replica.read(this::listStartableDeliveries)) {
             inFlight.add(delivery);
-            runAttempt.accept(() -> deliver(delivery), () -> {
+            runAttempt.accept(() -> deliverEvent(delivery), () -> {
                 inFlight.remove(delivery);
                 replica.signalChange();
             });
@@ -53,7 +53,7 @@ final class EventDeliverer {
                 .toList();
     }
 
-    private void deliver(EventTable.Delivery delivery) {
+    private void deliverEvent(EventTable.Delivery delivery) {
         String cellId = replica.read(
                 state -> state.getCells().getCell(delivery.region()).getCellId());
         DeliverEventResponse response = links.getLink(delivery.region()).deliverEvent(delivery.spec());

@@ -34,12 +34,12 @@ public final class Reconciler implements AutoCloseable {
     public static Reconciler start(CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
         var reconciler = new Reconciler(replica.getWaiter());
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
-        reconciler.repeat(Duration.ZERO, eventDeliverer::startDeliveries);
-        reconciler.repeat(rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
+        reconciler.repeatStep(Duration.ZERO, eventDeliverer::startDeliveries);
+        reconciler.repeatStep(rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
         for (RegionLink link : links.listLinks()) {
             var supervisor = new CellSupervisor(replica, link);
-            reconciler.repeat(STATUS_INTERVAL, supervisor::inspectCell);
-            reconciler.repeat(Duration.ZERO, new OutboxDeliverer(replica, link, supervisor)::deliverItems);
+            reconciler.repeatStep(STATUS_INTERVAL, supervisor::inspectCell);
+            reconciler.repeatStep(Duration.ZERO, new OutboxDeliverer(replica, link, supervisor)::deliverItems);
         }
         return reconciler;
     }
@@ -49,11 +49,11 @@ public final class Reconciler implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private void repeat(Duration interval, Runnable step) {
+    private void repeatStep(Duration interval, Runnable step) {
         executor.execute(() -> {
             do {
                 runStep(step);
-            } while (sleep(interval));
+            } while (sleepUnlessClosed(interval));
         });
     }
 
@@ -76,12 +76,12 @@ public final class Reconciler implements AutoCloseable {
             if (!isExpected && !executor.isShutdown() && warningLimiter.tryAcquire()) {
                 LOG.warn("A reconciliation step failed and will be repeated", e);
             }
-            sleep(RETRY_DELAY);
+            sleepUnlessClosed(RETRY_DELAY);
         }
     }
 
     /** Returns false once the reconciler is closed. */
-    private boolean sleep(Duration duration) {
+    private boolean sleepUnlessClosed(Duration duration) {
         try {
             if (!executor.isShutdown()) {
                 waiter.sleepFor(duration);

@@ -85,7 +85,7 @@ public final class RegionLink {
     public RegionStatus fetchStatus() {
         long sentNanos = timeSource.getMonotonicNanos();
         try {
-            RegionStatus status = Futures.awaitResult(call(
+            RegionStatus status = Futures.awaitResult(callRegion(
                     callTimeout,
                     HEDGE_DELAY,
                     stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
@@ -99,7 +99,7 @@ public final class RegionLink {
     }
 
     public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-        return query(stub -> stub.quoteEvent(spec));
+        return queryRegion(stub -> stub.quoteEvent(spec));
     }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
@@ -108,11 +108,11 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setAfterRoundNumber(afterRound)
                 .build();
-        return query(stub -> stub.getEventStatus(request));
+        return queryRegion(stub -> stub.getEventStatus(request));
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
-        return query(stub -> stub.getDeviceStatus(
+        return queryRegion(stub -> stub.getDeviceStatus(
                 GetDeviceStatusRequest.newBuilder().setDeviceId(deviceId).build()));
     }
 
@@ -122,32 +122,32 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setRoundNumber(round)
                 .build();
-        return Futures.awaitResult(call(
+        return Futures.awaitResult(callRegion(
                 isCutOff ? callTimeout : STREAM_TIMEOUT,
                 CHANGE_HEDGE_DELAY,
                 stub -> ImmutableList.copyOf(stub.getRoundDevices(request))));
     }
 
     DeliverEventResponse deliverEvent(EventSpec spec) {
-        return Futures.awaitResult(call(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
+        return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
     }
 
     CompletableFuture<ControlResult> applyChange(RegistryChange change) {
-        return call(CHANGE_TIMEOUT, CHANGE_HEDGE_DELAY, stub -> stub.applyRegistryChange(change));
+        return callRegion(CHANGE_TIMEOUT, CHANGE_HEDGE_DELAY, stub -> stub.applyRegistryChange(change));
     }
 
     ListLocalActionsResponse fetchLocalActions(long afterSequence) {
         var request = ListLocalActionsRequest.newBuilder()
                 .setAfterSequence(afterSequence)
                 .build();
-        return Futures.awaitResult(call(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
+        return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
     }
 
-    private <R> CompletableFuture<R> query(Function<RegionControlServiceBlockingStub, R> request) {
-        return call(isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout, HEDGE_DELAY, request);
+    private <R> CompletableFuture<R> queryRegion(Function<RegionControlServiceBlockingStub, R> request) {
+        return callRegion(isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout, HEDGE_DELAY, request);
     }
 
-    private <R> CompletableFuture<R> call(
+    private <R> CompletableFuture<R> callRegion(
             Duration timeout, Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
         return client.callAsync(
                 timeout, hedgeDelay, channel -> request.apply(RegionControlServiceGrpc.newBlockingStub(channel)));

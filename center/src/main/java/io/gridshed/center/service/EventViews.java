@@ -91,7 +91,7 @@ final class EventViews {
                 || event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
         return isCancelled
                 ? EventState.CANCELLED
-                : EventState.at(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
+                : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
     }
 
     private static double addMegawatts(double first, double second) {

@@ -66,7 +66,7 @@ final class BackupRestorer {
                 MoreFiles.createParentDirectories(nodeDirectory);
                 Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
             }
-            DurableFiles.sync(cluster.resolve("nodes"));
+            DurableFiles.syncPath(cluster.resolve("nodes"));
         } finally {
             DurableFiles.deleteTree(stagingDirectory);
         }

@@ -57,7 +57,7 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
             SecretGenerator.writeSecret(
                     backupDirectory.resolve(BackupManifest.FILE_NAME),
                     Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
-            DurableFiles.sync(backupDirectory);
+            DurableFiles.syncPath(backupDirectory);
         }
         return failedSites;
     }

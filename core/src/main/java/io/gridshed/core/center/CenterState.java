@@ -284,7 +284,7 @@ public final class CenterState {
                 RegistryChange.newBuilder()
                         .setFinishRebuild(FinishRebuild.newBuilder()
                                 .putAllListedResultVersions(cell.getListedResultVersionsMap())));
-        // After the rebuild, because a restored cell gives up the devices that have left only then.
+        // After the rebuild, because a restored cell releases the devices that have left only then.
         enrollment.sendAllRedirects(region, requestId);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));

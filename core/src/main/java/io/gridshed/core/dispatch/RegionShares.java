@@ -13,7 +13,7 @@ public final class RegionShares {
     /** A new share costs an event revision, so a smaller transfer than this fraction of the target is not made. */
     private static final double MINIMUM_TRANSFER_FRACTION = 0.005;
 
-    /** A region above this fraction of its capacity gives up share, before decay turns it into a shortfall. */
+    /** A region above this fraction of its capacity transfers share to the others, before decay turns it into a shortfall. */
     private static final double MAXIMUM_UTILIZATION = 0.95;
 
     private RegionShares() {}

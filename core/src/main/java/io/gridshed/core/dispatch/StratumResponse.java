@@ -41,13 +41,15 @@ record StratumResponse(StratumGains gains, double additionWatts, double releaseW
         Moments added = sample.curtailed.getNewReports();
         if (hasControls && controllableWatts > MINIMUM_RATED_FRACTION * design.getRatedWatts()) {
             double ratio = (sample.controlPower.getMean() - added.getMean()) / controllableWatts;
-            gains.setAdditionRatio(blend(previous.getAdditionRatio(), previous.getAdditionWeight(), ratio, added))
+            gains.setAdditionRatio(computeWeightedMean(
+                            previous.getAdditionRatio(), previous.getAdditionWeight(), ratio, added))
                     .setAdditionWeight(Math.min(MAXIMUM_WEIGHT, previous.getAdditionWeight() + added.getCount()));
         }
         Moments released = sample.released.getNewReports();
         if (previous.hasReleasedPowerWatts() && released.getCount() > 0) {
             double riseWatts = released.getMean() - previous.getReleasedPowerWatts();
-            gains.setReleaseWatts(blend(previous.getReleaseWatts(), previous.getReleaseWeight(), riseWatts, released))
+            gains.setReleaseWatts(computeWeightedMean(
+                            previous.getReleaseWatts(), previous.getReleaseWeight(), riseWatts, released))
                     .setReleaseWeight(Math.min(MAXIMUM_WEIGHT, previous.getReleaseWeight() + released.getCount()));
         }
         return createResponse(design, gains.build(), controllableWatts, elapsedHours);
@@ -67,7 +69,8 @@ record StratumResponse(StratumGains gains, double additionWatts, double releaseW
         return new StratumResponse(gains, additionWatts, Math.max(MINIMUM_GAIN_RATIO * additionWatts, releaseWatts));
     }
 
-    private static double blend(double previous, double previousWeight, double measured, Moments reports) {
+    private static double computeWeightedMean(
+            double previous, double previousWeight, double measured, Moments reports) {
         return (previous * previousWeight + measured * reports.getCount()) / (previousWeight + reports.getCount());
     }
 }

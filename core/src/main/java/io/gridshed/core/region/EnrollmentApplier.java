@@ -68,7 +68,7 @@ final class EnrollmentApplier {
                 .build();
     }
 
-    /** Gives up the devices. Each keeps a numbered release, which its last contact with this region delivers. */
+    /** Ends the ownership of the devices. Each keeps a numbered release, which its last contact with this region delivers. */
     void releaseOwnership(ReleaseDevices release, ControlResult.Builder result) {
         RoaringBitmap leaving = data.findOwnedDevices(release.getDeviceIdsList(), result::addSkippedDeviceIds);
         data.events.releaseFromAllEvents(leaving, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);

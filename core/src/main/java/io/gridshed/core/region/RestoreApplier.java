@@ -50,7 +50,7 @@ final class RestoreApplier {
         return result;
     }
 
-    /** Gives up the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */
+    /** Ends the ownership of the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */
     void releaseUnconfirmedDevices() {
         ReleaseDevices.Builder release = ReleaseDevices.newBuilder();
         for (int deviceIndex : data.devices.findOwnedDevices(this::isUnconfirmed)) {

@@ -46,7 +46,7 @@ final class PageReadings {
 
     /** Stores the energy or {@link #MISSING} for each position of {@code day}; returns false if all are missing. */
     boolean readPositions(ReferenceDay day, long[] values) {
-        ReadingBlock block = consultDay(day);
+        ReadingBlock block = loadDay(day);
         if (block == null) {
             return false;
         }
@@ -59,7 +59,7 @@ final class PageReadings {
 
     /** Returns the energy from midnight to midnight, or {@link #MISSING} if any reading is. */
     long sumWholeDay(ReferenceDay day) {
-        ReadingBlock block = consultDay(day);
+        ReadingBlock block = loadDay(day);
         if (block == null) {
             return MISSING;
         }
@@ -95,7 +95,7 @@ final class PageReadings {
         }
     }
 
-    private @Nullable ReadingBlock consultDay(ReferenceDay day) {
+    private @Nullable ReadingBlock loadDay(ReferenceDay day) {
         int slot = day.slot();
         if (!isLoaded[slot]) {
             blocks[slot] = loader.loadReadings(firstDeviceIndex, endDeviceIndex, day.loadedIntervals());

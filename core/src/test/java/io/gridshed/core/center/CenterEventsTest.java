@@ -35,7 +35,7 @@ class CenterEventsTest {
 
     @Test
     void acknowledgesAnEventOnlyWhenEveryRegionHasIt() {
-        Decision decision = submit(createEvent(200));
+        Decision decision = submitCreation(createEvent(200));
 
         assertThat(getShares()).isEqualTo(Map.of("north", 150L, "south", 50L));
         center.deliverEvents("north");
@@ -68,7 +68,7 @@ class CenterEventsTest {
 
     @Test
     void runsAnEventForAllRegionsInTheReachableOnes() {
-        Decision decision = submit(createEvent(100).addUnreachableRegions("west"));
+        Decision decision = submitCreation(createEvent(100).addUnreachableRegions("west"));
 
         assertThat(center.getProgress(decision))
                 .isEqualTo(new DeliveryProgress(List.of(), List.of("north", "south"), List.of("west")));
@@ -76,37 +76,37 @@ class CenterEventsTest {
 
     @Test
     void deliversOnlyTheCancelToARegionThatMissedTheEvent() {
-        submit(createEvent(100));
-        Decision cancel = cancel(0);
+        submitCreation(createEvent(100));
+        Decision cancel = cancelEvent(0);
 
         assertThat(center.state.getEvents().listDeliveries())
                 .hasSize(2)
                 .allMatch(delivery -> delivery.spec().getIsCancelled());
-        assertThat(amend(50).getRefusal().getDetail()).contains("is cancelled");
+        assertThat(amendTarget(50).getRefusal().getDetail()).contains("is cancelled");
         center.deliverEvents("north");
         assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("south");
-        assertThat(center.getProgress(cancel(0)).pendingRegions()).containsExactly("south");
+        assertThat(center.getProgress(cancelEvent(0)).pendingRegions()).containsExactly("south");
     }
 
     @Test
     void letsASecondCancelShortenTheRampButNotLengthenIt() {
-        submit(createEvent(100));
-        cancel(60_000);
+        submitCreation(createEvent(100));
+        cancelEvent(60_000);
 
-        assertThat(cancel(90_000).getEvents(0).getCancelRampMillis()).isEqualTo(60_000);
-        assertThat(cancel(0).getEvents(0).getCancelRampMillis()).isZero();
+        assertThat(cancelEvent(90_000).getEvents(0).getCancelRampMillis()).isEqualTo(60_000);
+        assertThat(cancelEvent(0).getEvents(0).getCancelRampMillis()).isZero();
     }
 
     @Test
     void neitherAmendsNorReassignsALocallyCancelledShare() {
-        submit(createEvent(200));
+        submitCreation(createEvent(200));
         center.deliverEvents("north", "south");
         cancelLocally("south");
         center.mergeLocalActions("south");
         center.mergeLocalActions("south");
 
-        Decision amendment = amend(400);
-        rebalance(2, 400, 0);
+        Decision amendment = amendTarget(400);
+        rebalanceShares(2, 400, 0);
         center.deliverEvents("north", "south");
 
         assertThat(getShares()).isEqualTo(Map.of("north", 300L, "south", 50L));
@@ -119,11 +119,11 @@ class CenterEventsTest {
 
     @Test
     void doesNotReportAnAmendAsEffectiveWhereAnUnmergedLocalCancelCameFirst() {
-        submit(createEvent(200));
+        submitCreation(createEvent(200));
         center.deliverEvents("north", "south");
         cancelLocally("south");
 
-        Decision amendment = amend(100);
+        Decision amendment = amendTarget(100);
         center.deliverEvents("north", "south");
 
         assertThat(center.getProgress(amendment))
@@ -132,10 +132,10 @@ class CenterEventsTest {
 
     @Test
     void keepsReportingAnIgnoredAmendAsRefusedAfterALaterCancel() {
-        submit(createEvent(200));
+        submitCreation(createEvent(200));
         center.deliverEvents("north", "south");
         cancelLocally("south");
-        Decision amendment = amend(100);
+        Decision amendment = amendTarget(100);
         center.deliverEvents("north", "south");
 
         Decision cancel =
@@ -149,12 +149,12 @@ class CenterEventsTest {
 
     @Test
     void ignoresARebalanceThatWasComputedBeforeAnAmend() {
-        submit(createEvent(200));
-        amend(100);
+        submitCreation(createEvent(200));
+        amendTarget(100);
 
-        rebalance(1, 100, 100);
+        rebalanceShares(1, 100, 100);
         assertThat(getShares()).isEqualTo(Map.of("north", 75L, "south", 25L));
-        rebalance(2, 40, 60);
+        rebalanceShares(2, 40, 60);
         assertThat(getShares()).isEqualTo(Map.of("north", 40L, "south", 60L));
     }
 
@@ -163,26 +163,27 @@ class CenterEventsTest {
         CreateEvent.Builder longEvent = createEvent(100);
         longEvent.getEventBuilder().setEndMillis(center.nowMillis + 9 * HOUR_MILLIS);
 
-        assertThat(submit(createEvent(801)).getRefusal().getReason())
+        assertThat(submitCreation(createEvent(801)).getRefusal().getReason())
                 .isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
-        assertThat(submit(longEvent).getRefusal().getDetail()).contains("lasts 9.0 hours");
-        assertThat(submit(createEvent(5000).clearGuardLimits()).hasRefusal()).isFalse();
-        assertThat(amend(4000).hasRefusal()).isFalse();
-        assertThat(amend(4001).getRefusal().getReason()).isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
+        assertThat(submitCreation(longEvent).getRefusal().getDetail()).contains("lasts 9.0 hours");
+        assertThat(submitCreation(createEvent(5000).clearGuardLimits()).hasRefusal())
+                .isFalse();
+        assertThat(amendTarget(4000).hasRefusal()).isFalse();
+        assertThat(amendTarget(4001).getRefusal().getReason()).isEqualTo(Refusal.Reason.REASON_CONFIRMATION_REQUIRED);
     }
 
     @Test
     void refusesADuplicateIdentifierAndAnAmendAfterTheEnd() {
-        submit(createEvent(100));
+        submitCreation(createEvent(100));
 
-        assertThat(submit(createEvent(100)).getRefusal().getDetail()).contains("already exists");
+        assertThat(submitCreation(createEvent(100)).getRefusal().getDetail()).contains("already exists");
         center.nowMillis += HOUR_MILLIS;
-        assertThat(amend(50).getRefusal().getDetail()).contains("has ended");
+        assertThat(amendTarget(50).getRefusal().getDetail()).contains("has ended");
     }
 
     @Test
     void detectsAChangedAuditRecordInASnapshot() {
-        submit(createEvent(100));
+        submitCreation(createEvent(100));
         var restored = new CenterState(new ResultVersionChains());
         SnapshotRecord.Builder changed =
                 center
@@ -209,11 +210,11 @@ class CenterEventsTest {
                 .setGuardLimits(LIMITS);
     }
 
-    private Decision submit(CreateEvent.Builder creation) {
+    private Decision submitCreation(CreateEvent.Builder creation) {
         return center.submit(OperatorRequest.newBuilder().setCreateEvent(creation));
     }
 
-    private Decision amend(long targetWatts) {
+    private Decision amendTarget(long targetWatts) {
         return center.submit(OperatorRequest.newBuilder()
                 .setAmendEvent(AmendEvent.newBuilder()
                         .setEventId("E1")
@@ -221,7 +222,7 @@ class CenterEventsTest {
                         .setGuardLimits(LIMITS)));
     }
 
-    private Decision cancel(long rampMillis) {
+    private Decision cancelEvent(long rampMillis) {
         return center.submit(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
     }
@@ -232,7 +233,7 @@ class CenterEventsTest {
                 LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
     }
 
-    private void rebalance(int baseRevision, long northWatts, long southWatts) {
+    private void rebalanceShares(int baseRevision, long northWatts, long southWatts) {
         center.apply(CenterEntry.newBuilder()
                 .setRebalanceShares(RebalanceShares.newBuilder()
                         .setEventId("E1")

@@ -28,11 +28,12 @@ class CenterRegistryTest {
         center.deliverAllItems();
         long sourceEpoch = center.getCell("west").getEpoch();
 
-        Decision move = release(center, "d1", "north");
+        Decision move = releaseDevice(center, "d1", "north");
 
         assertThat(center.getProgress(move).pendingRegions()).containsExactly("north", "west");
         assertThat(center.deliverNextItem("north")).isFalse();
-        assertThat(release(center, "d1", "south").getRefusal().getDetail()).contains("is pending");
+        assertThat(releaseDevice(center, "d1", "south").getRefusal().getDetail())
+                .contains("is pending");
         center.deliverNextItem("west");
         assertThat(center.findOwners("d1")).isEmpty();
         assertThat(center.getProgress(move).pendingRegions()).containsExactly("north");
@@ -55,8 +56,8 @@ class CenterRegistryTest {
     @Test
     void enrollsARemovedDeviceAgainWithItsExemption() {
         center.importDevices("west", "", "d1");
-        exempt(center, Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
-        release(center, "d1", "");
+        addExemption(center, Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
+        releaseDevice(center, "d1", "");
         center.deliverAllItems();
         center.restoreFromSnapshot();
 
@@ -82,8 +83,8 @@ class CenterRegistryTest {
     @Test
     void exemptsAHomesLaterDevicesWithoutWaitingForOtherRegions() {
         center.importDevices("north", "h1", "d1");
-        Decision exemption =
-                exempt(center, Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1"));
+        Decision exemption = addExemption(
+                center, Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1"));
 
         assertThat(center.getProgress(exemption).pendingRegions()).containsExactly("north");
         center.importDevices("south", "h1", "d2");
@@ -96,11 +97,13 @@ class CenterRegistryTest {
     void refusesAnExemptionWithAnUnknownDeviceOrHomeAndChangesNothing() {
         center.importDevices("north", "h1", "d1");
 
-        assertThat(exempt(center, Restriction.newBuilder().addDeviceIds("d1").addDeviceIds("d9"))
+        assertThat(addExemption(
+                                center,
+                                Restriction.newBuilder().addDeviceIds("d1").addDeviceIds("d9"))
                         .getRefusal()
                         .getDetail())
                 .isEqualTo("Unknown device_ids: d9");
-        assertThat(exempt(center, Restriction.newBuilder().addHomeIds("h9"))
+        assertThat(addExemption(center, Restriction.newBuilder().addHomeIds("h9"))
                         .getRefusal()
                         .getDetail())
                 .isEqualTo("Unknown home_ids: h9");
@@ -110,14 +113,14 @@ class CenterRegistryTest {
     @Test
     void makesARebuiltCellRedirectTheDevicesThatHaveLeftIt() {
         center.importDevices("north", "", "moved", "moved-twice", "returned", "moving");
-        release(center, "moved", "south");
-        release(center, "moved-twice", "south");
-        release(center, "returned", "south");
+        releaseDevice(center, "moved", "south");
+        releaseDevice(center, "moved-twice", "south");
+        releaseDevice(center, "returned", "south");
         center.deliverAllItems();
-        release(center, "moved-twice", "west");
-        release(center, "returned", "north");
+        releaseDevice(center, "moved-twice", "west");
+        releaseDevice(center, "returned", "north");
         center.deliverAllItems();
-        release(center, "moving", "south");
+        releaseDevice(center, "moving", "south");
 
         center.submit(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
         center.sendEpoch("north");
@@ -131,7 +134,7 @@ class CenterRegistryTest {
                 .isZero();
         assertThat(center.findOwners("moved")).containsExactly("south");
         assertThat(center.findOwners("returned")).containsExactly("north");
-        release(center, "moved", "north");
+        releaseDevice(center, "moved", "north");
         center.deliverAllItems();
         assertThat(center.findOwners("moved")).containsExactly("north");
     }
@@ -149,7 +152,7 @@ class CenterRegistryTest {
                         .setAddRestriction(
                                 Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d2")));
         center.mergeLocalActions("north");
-        release(center, "d3", "south");
+        releaseDevice(center, "d3", "south");
         long highestEpoch = center.getCell("west").getEpoch();
 
         CellIdentity newCell = center.createCell("north", "second-cell");
@@ -183,8 +186,8 @@ class CenterRegistryTest {
             String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
             switch (random.nextInt(14)) {
                 case 0, 1 -> fixture.importDevices(region, "", deviceId);
-                case 2, 3 -> release(fixture, deviceId, region);
-                case 4 -> release(fixture, deviceId, "");
+                case 2, 3 -> releaseDevice(fixture, deviceId, region);
+                case 4 -> releaseDevice(fixture, deviceId, "");
                 case 5, 6 -> toggleExemption(fixture, exemptions, deviceId, "x" + step);
                 case 7 -> fixture.restoreFromSnapshot();
                 default -> fixture.deliverNextItem(region);
@@ -215,20 +218,20 @@ class CenterRegistryTest {
             fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId(existing.getRestrictionId()));
             return;
         }
-        Decision decision =
-                exempt(fixture, Restriction.newBuilder().setRestrictionId(newId).addDeviceIds(deviceId));
+        Decision decision = addExemption(
+                fixture, Restriction.newBuilder().setRestrictionId(newId).addDeviceIds(deviceId));
         if (!decision.hasRefusal()) {
             exemptions.put(deviceId, decision);
         }
     }
 
-    private static Decision release(CenterFixture fixture, String deviceId, String destination) {
+    private static Decision releaseDevice(CenterFixture fixture, String deviceId, String destination) {
         return fixture.submit(OperatorRequest.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
     }
 
-    private static Decision exempt(CenterFixture fixture, Restriction.Builder restriction) {
+    private static Decision addExemption(CenterFixture fixture, Restriction.Builder restriction) {
         return fixture.submit(OperatorRequest.newBuilder().setAddRestriction(restriction));
     }
 }

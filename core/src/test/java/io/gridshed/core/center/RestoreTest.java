@@ -41,11 +41,11 @@ class RestoreTest {
     @Test
     void dispatchesInARestoredCellOnlyAfterTheLaterExemptions() {
         fixture.importDevices("north", "", "d0", "d1");
-        exempt("removed-later", "d0");
+        addExemption("removed-later", "d0");
         fixture.deliverAllItems();
         Backup backup = takeBackup();
         fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId("removed-later"));
-        exempt("added-later", "d1");
+        addExemption("added-later", "d1");
         fixture.deliverAllItems();
 
         CellIdentity cell = fixture.restoreCell("north", backup.cells().get("north"));
@@ -93,8 +93,8 @@ class RestoreTest {
         createEvent("amended");
         createEvent("cancelled");
         Backup backup = takeBackup();
-        amend("amended", 300);
-        amend("amended", 400);
+        amendTarget("amended", 300);
+        amendTarget("amended", 400);
         createEvent("new");
         fixture.submit(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("cancelled")));
@@ -109,7 +109,7 @@ class RestoreTest {
         assertThat(getEvent("new").getSharesMap()).containsOnlyKeys("north", "south");
         assertThat(getSpec("south", "cancelled").getIsCancelled()).isTrue();
         assertThat(fixture.getCell("south").isTokenRevoked("t1")).isTrue();
-        amend("amended", 100);
+        amendTarget("amended", 100);
         assertThat(getSpec("north", "amended").getTargetWatts()).isEqualTo(75);
         assertThat(fixture.state.getAuditLog().listRecords(0, 100))
                 .extracting(AuditRecord::getAction)
@@ -148,7 +148,7 @@ class RestoreTest {
             recordIssuedNumbers(highestIssued);
         }
         for (String deviceId : DEVICE_IDS) {
-            exempt("last-" + deviceId, deviceId);
+            addExemption("last-" + deviceId, deviceId);
             fixture.deliverAllItems();
             assertThat(fixture.findOwners(deviceId)).allMatch(owner -> fixture.isExempt(owner, deviceId));
         }
@@ -160,9 +160,9 @@ class RestoreTest {
             String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
             switch (random.nextInt(16)) {
                 case 0, 1 -> fixture.importDevices(region, "", deviceId);
-                case 2, 3, 4 -> release(deviceId, region);
-                case 5 -> release(deviceId, "");
-                case 6 -> exempt(phase + step, deviceId);
+                case 2, 3, 4 -> releaseDevice(deviceId, region);
+                case 5 -> releaseDevice(deviceId, "");
+                case 6 -> addExemption(phase + step, deviceId);
                 default -> fixture.deliverNextItem(region);
             }
             fixture.nowMillis += 1000;
@@ -255,19 +255,19 @@ class RestoreTest {
         fixture.deliverEvents("north", "south");
     }
 
-    private void amend(String eventId, long targetWatts) {
+    private void amendTarget(String eventId, long targetWatts) {
         fixture.submit(OperatorRequest.newBuilder()
                 .setAmendEvent(AmendEvent.newBuilder().setEventId(eventId).setTargetWatts(targetWatts)));
         fixture.deliverEvents("north", "south");
     }
 
-    private void release(String deviceId, String destination) {
+    private void releaseDevice(String deviceId, String destination) {
         fixture.submit(OperatorRequest.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
     }
 
-    private void exempt(String restrictionId, String deviceId) {
+    private void addExemption(String restrictionId, String deviceId) {
         fixture.submit(OperatorRequest.newBuilder()
                 .setAddRestriction(
                         Restriction.newBuilder().setRestrictionId(restrictionId).addDeviceIds(deviceId)));

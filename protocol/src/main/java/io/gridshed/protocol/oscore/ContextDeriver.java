@@ -25,7 +25,7 @@ public final class ContextDeriver {
         hmac.setKey(hmac.setKey(masterSalt).computeTag(masterSecret, masterSecret.length));
         byte[] senderKey = expandBlock(senderId, idContext, KEY_TYPE, KEY_LENGTH);
         byte[] recipientKey = expandBlock(recipientId, idContext, KEY_TYPE, KEY_LENGTH);
-        byte[] commonIv = expandBlock(OscoreId.pack(0, 0), idContext, IV_TYPE, IV_LENGTH);
+        byte[] commonIv = expandBlock(OscoreId.packId(0, 0), idContext, IV_TYPE, IV_LENGTH);
         return new OscoreContext(
                 senderId,
                 getLong(senderKey, 0),

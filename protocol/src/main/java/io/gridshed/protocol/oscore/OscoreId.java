@@ -15,7 +15,7 @@ public final class OscoreId {
     private OscoreId() {}
 
     /** Returns the ID that consists of the low {@code length} bytes of {@code value}. */
-    public static long pack(long value, int length) {
+    public static long packId(long value, int length) {
         return (long) length << LENGTH_SHIFT | (value & ((1L << (length * 8)) - 1));
     }
 

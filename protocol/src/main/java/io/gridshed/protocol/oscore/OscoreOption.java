@@ -44,7 +44,7 @@ public final class OscoreOption {
         if (kidLength > (hasKid ? OscoreId.MAX_LENGTH : 0)) {
             throw new MalformedMessageException("kid length=" + kidLength + " is invalid with flags=" + flags);
         }
-        kid = hasKid ? OscoreId.pack(reader.readBigEndian(kidLength), kidLength) : OscoreId.NONE;
+        kid = hasKid ? OscoreId.packId(reader.readBigEndian(kidLength), kidLength) : OscoreId.NONE;
     }
 
     public long getPartialIv() {

@@ -35,11 +35,11 @@ final class SessionFormat {
     private SessionFormat() {}
 
     static long packDeviceSenderId(int deviceIndex) {
-        return OscoreId.pack(deviceIndex, DEVICE_SENDER_ID_LENGTH);
+        return OscoreId.packId(deviceIndex, DEVICE_SENDER_ID_LENGTH);
     }
 
     static long packNodeSenderId(long value) {
-        return OscoreId.pack(value, NODE_SENDER_ID_LENGTH);
+        return OscoreId.packId(value, NODE_SENDER_ID_LENGTH);
     }
 
     private static byte[] encodeAscii(String text) {

@@ -129,6 +129,6 @@ class Rfc8613VectorsTest {
     }
 
     private static long parseId(String hex) {
-        return OscoreId.pack(HexFormat.fromHexDigitsToLong(hex), hex.length() / 2);
+        return OscoreId.packId(HexFormat.fromHexDigitsToLong(hex), hex.length() / 2);
     }
 }

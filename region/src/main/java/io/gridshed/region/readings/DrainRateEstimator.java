@@ -13,24 +13,24 @@ final class DrainRateEstimator {
     private long updateNanos;
 
     void recordStart(long nowNanos) {
-        advance(nowNanos);
+        decayTotals(nowNanos);
         outstandingCount++;
     }
 
     /** Records the end of an append; {@code byteCount} is 0 if it failed. */
     void recordEnd(long nowNanos, long byteCount) {
-        advance(nowNanos);
+        decayTotals(nowNanos);
         outstandingCount--;
         committedBytes += byteCount;
     }
 
     /** Returns 0 before the first commit. The rate decays while an append is stalled. */
     double getBytesPerSecond(long nowNanos) {
-        advance(nowNanos);
+        decayTotals(nowNanos);
         return busySeconds == 0 ? 0 : committedBytes / busySeconds;
     }
 
-    private void advance(long nowNanos) {
+    private void decayTotals(long nowNanos) {
         if (outstandingCount > 0) {
             double decay = Math.exp((updateNanos - nowNanos) / 1e9 / TIME_CONSTANT_SECONDS);
             committedBytes *= decay;

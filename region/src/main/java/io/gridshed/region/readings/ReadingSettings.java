@@ -27,7 +27,7 @@ public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, dou
         }
     }
 
-    public static ReadingSettings read(ClusterConfig config) {
+    public static ReadingSettings fromConfig(ClusterConfig config) {
         return config.getSettings("readings", ReadingSettings.class, DEFAULT);
     }
 }

@@ -50,7 +50,7 @@ public final class RegionReadings implements AutoCloseable {
         var grid = new ReadingGrid(context.config().readingIntervalS());
         validator = new ReadingValidator(
                 grid,
-                ReadingSettings.read(context.config()),
+                ReadingSettings.fromConfig(context.config()),
                 control.getState().getRegistry()::getRatedWatts,
                 control::getRegionTimeMillis);
         LogOptions options = context.getLogOptions(LogKind.READINGS);

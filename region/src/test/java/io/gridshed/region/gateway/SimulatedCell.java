@@ -149,7 +149,7 @@ final class SimulatedCell {
         int nodeIndex = NODE_LIST.getNodes().indexOf(request.node());
         InetSocketAddress sender = getDeviceAddress(request.deviceIndex());
         if (nodeIndex >= 0) {
-            crossNetwork(() -> {
+            scheduleDelivery(() -> {
                 Node node = nodes.get(nodeIndex);
                 (request.kind() == MessageKind.BACKLOG_UPLOAD ? node.backlogInput : node.deviceInput)
                         .receiveDatagram(request.datagram(), sender);
@@ -157,7 +157,7 @@ final class SimulatedCell {
         }
     }
 
-    private void crossNetwork(Runnable delivery) {
+    private void scheduleDelivery(Runnable delivery) {
         int copyCount = random.nextDouble() < lossProbability ? 0 : random.nextDouble() < 0.02 ? 2 : 1;
         for (int copy = 0; copy < copyCount; copy++) {
             clock.scheduleTask(
@@ -237,7 +237,7 @@ final class SimulatedCell {
             FromNode message = device.agent.decodeDatagram(Arrays.copyOf(array, length), 0, length);
             if (message != null) {
                 transmissions.add(new Transmission(clock.getElapsedMillis(), nodeIndex, device.deviceIndex, message));
-                crossNetwork(() -> device.agent.receiveMessage(message, clock.getElapsedMillis()));
+                scheduleDelivery(() -> device.agent.receiveMessage(message, clock.getElapsedMillis()));
             }
         }
     }

@@ -98,13 +98,15 @@ final class ReadingsBenchmark {
                         UploadQueue.COMMIT_INTERVAL.toMillis(),
                         TimeUnit.MILLISECONDS);
         int regionDeviceCount = 2 * stormDeviceCount;
-        measure("Storm", () -> upload(0, stormDeviceCount, STORM_INTERVAL_COUNT));
-        measure(
+        measurePhase("Storm", () -> uploadReadings(0, stormDeviceCount, STORM_INTERVAL_COUNT));
+        measurePhase(
                 "Event window of the other devices",
-                () -> upload(stormDeviceCount, regionDeviceCount, EVENT_INTERVAL_COUNT));
-        measure("Steady load", () -> uploadSteadily(regionDeviceCount));
+                () -> uploadReadings(stormDeviceCount, regionDeviceCount, EVENT_INTERVAL_COUNT));
+        measurePhase("Steady load", () -> uploadSteadily(regionDeviceCount));
         for (int round = 0; round < 3; round++) {
-            measure("Read event windows", () -> read(replicas.getFirst(), regionDeviceCount, EVENT_INTERVAL_COUNT));
+            measurePhase(
+                    "Read event windows",
+                    () -> readIntervals(replicas.getFirst(), regionDeviceCount, EVENT_INTERVAL_COUNT));
         }
         SegmentStore store = replicas.getFirst().store();
         System.out.printf("Store: %,d bytes in %d segments%n", store.getDiskBytes(), store.getSegmentCount());
@@ -116,7 +118,9 @@ final class ReadingsBenchmark {
         replicas.add(startReplica(erased.node()));
         replicas.getLast().log().awaitReady().join();
         System.out.println("Catch-up of an empty disk: " + stopwatch);
-        measure("Read the storm there", () -> read(replicas.getLast(), stormDeviceCount, STORM_INTERVAL_COUNT));
+        measurePhase(
+                "Read the storm there",
+                () -> readIntervals(replicas.getLast(), stormDeviceCount, STORM_INTERVAL_COUNT));
     }
 
     private Replica startReplica(NodeConfig node) throws IOException {
@@ -151,7 +155,7 @@ final class ReadingsBenchmark {
     }
 
     /** Uploads as fast as credit permits, in scrambled device order, with two threads per replica. */
-    private long upload(int firstDevice, int endDevice, int intervalCount) {
+    private long uploadReadings(int firstDevice, int endDevice, int intervalCount) {
         int threadCount = 2 * replicas.size();
         int deviceCount = endDevice - firstDevice;
         IntStream.range(0, threadCount)
@@ -210,7 +214,7 @@ final class ReadingsBenchmark {
         return uploadCount;
     }
 
-    private static long read(Replica replica, int deviceCount, int intervalCount) {
+    private static long readIntervals(Replica replica, int deviceCount, int intervalCount) {
         long cut = replica.log().readBarrier().join();
         IntStream.range(0, Math.ceilDiv(deviceCount, DEVICES_PER_READ))
                 .parallel()
@@ -233,7 +237,7 @@ final class ReadingsBenchmark {
         return (long) deviceCount * intervalCount;
     }
 
-    private static void measure(String name, LongSupplier phase) {
+    private static void measurePhase(String name, LongSupplier phase) {
         Duration cpuBefore = getCpuTime();
         var stopwatch = Stopwatch.createStarted();
         long readingCount = phase.getAsLong();

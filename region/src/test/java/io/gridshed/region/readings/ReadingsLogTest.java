@@ -3,7 +3,7 @@ package io.gridshed.region.readings;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
-import static io.gridshed.region.readings.TestBatches.pack;
+import static io.gridshed.region.readings.TestBatches.packBatch;
 import static io.gridshed.region.readings.TestBatches.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,33 +68,33 @@ class ReadingsLogTest {
 
     @Test
     void countsFirstValueAndFlagsLaterDifferentOneFromItsCut() {
-        long firstCut = upload(0, createChunk(0, 10, 20));
-        long secondCut = upload(0, createChunk(0, 10, 99, 30));
+        long firstCut = uploadChunk(0, createChunk(0, 10, 20));
+        long secondCut = uploadChunk(0, createChunk(0, 10, 99, 30));
 
-        assertThat(describe(readings, firstCut, 0)).containsExactly("10", "20", "missing");
-        assertThat(describe(readings, secondCut, 0)).containsExactly("10", "20 conflict", "30");
+        assertThat(describeReadings(readings, firstCut, 0)).containsExactly("10", "20", "missing");
+        assertThat(describeReadings(readings, secondCut, 0)).containsExactly("10", "20 conflict", "30");
     }
 
     @Test
     void flagsValuesAboveBothPowerLimits() {
         // In 300 s, 24 kW is 2,000 Wh, and four times 30 kW is 10,000 Wh.
-        upload(0, createChunk(0, 2000, 2001, -2001));
-        long cut = upload(3, createChunk(0, 2001, 10_000, 10_001));
+        uploadChunk(0, createChunk(0, 2000, 2001, -2001));
+        long cut = uploadChunk(3, createChunk(0, 2001, 10_000, 10_001));
 
-        assertThat(describe(readings, cut, 0)).containsExactly("2000", "2001 impossible", "-2001 impossible");
-        assertThat(describe(readings, cut, 3)).containsExactly("2001", "10000", "10001 impossible");
+        assertThat(describeReadings(readings, cut, 0)).containsExactly("2000", "2001 impossible", "-2001 impossible");
+        assertThat(describeReadings(readings, cut, 3)).containsExactly("2001", "10000", "10001 impossible");
     }
 
     @Test
     void appliesEachCorrectionOnceAndKeepsEarlierCuts() {
-        long uploadCut = upload(0, createChunk(0, 9999));
-        correct("first", createChunk(0, 11, 12));
-        correct("second", createChunk(0, 21));
-        correct("first", createChunk(0, 11, 12));
-        long cut = upload(0, createChunk(0, 5, 5));
+        long uploadCut = uploadChunk(0, createChunk(0, 9999));
+        correctChunk("first", createChunk(0, 11, 12));
+        correctChunk("second", createChunk(0, 21));
+        correctChunk("first", createChunk(0, 11, 12));
+        long cut = uploadChunk(0, createChunk(0, 5, 5));
 
-        assertThat(describe(readings, uploadCut, 0)).containsExactly("9999 impossible", "missing", "missing");
-        assertThat(describe(readings, cut, 0)).containsExactly("21 corrected", "12 corrected", "missing");
+        assertThat(describeReadings(readings, uploadCut, 0)).containsExactly("9999 impossible", "missing", "missing");
+        assertThat(describeReadings(readings, cut, 0)).containsExactly("21 corrected", "12 corrected", "missing");
         assertThat(readings.listCorrections())
                 .extracting(CorrectionRecord::getLogIndex)
                 .containsExactly(2L, 3L);
@@ -102,8 +102,8 @@ class ReadingsLogTest {
 
     @Test
     void reportsLastChangeByInterval() {
-        long first = upload(0, createChunk(0, 1, 1, 1));
-        long second = upload(1, createChunk(2, 1, 1));
+        long first = uploadChunk(0, createChunk(0, 1, 1, 1));
+        long second = uploadChunk(1, createChunk(2, 1, 1));
 
         assertThat(readings.getLastChangeIndex(toMillis(0), toMillis(2))).isEqualTo(first);
         assertThat(readings.getLastChangeIndex(toMillis(0), toMillis(3))).isEqualTo(second);
@@ -129,7 +129,7 @@ class ReadingsLogTest {
     @Test
     void expiresOnlyWholeUnpinnedPartitions() throws IOException {
         for (int partition = 0; partition < 3; partition++) {
-            upload(0, createChunk(partition * PARTITION, 5));
+            uploadChunk(0, createChunk(partition * PARTITION, 5));
         }
         readings.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("flushed")));
         pinnedMillis = toMillis(1);
@@ -147,9 +147,9 @@ class ReadingsLogTest {
 
     @Test
     void restoresReadingsExpiryCorrectionsAndResultsFromSnapshot() throws IOException {
-        upload(0, createChunk(-1, 1, 2));
+        uploadChunk(0, createChunk(-1, 1, 2));
         append(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(0)));
-        long cut = correct("first", createChunk(1, 3));
+        long cut = correctChunk("first", createChunk(1, 3));
         assertThat(new ResultsLog(log).append(new byte[] {42}).join().result()).containsExactly((byte) (cut + 1));
         var restoredResults = new LastEntryStateMachine();
         ReadingsStateMachine restored = createStateMachine(GRID, restoredResults);
@@ -157,7 +157,7 @@ class ReadingsLogTest {
 
         log.restoreInto(restored, snapshot);
 
-        assertThat(describe(restored, cut, 0)).containsExactly("2", "3 corrected", "missing");
+        assertThat(describeReadings(restored, cut, 0)).containsExactly("2", "3 corrected", "missing");
         assertThatThrownBy(() -> readInterval(restored, cut, -1)).isInstanceOf(ReadingsExpiredException.class);
         assertThat(restored.getLastChangeIndex(toMillis(0), toMillis(3))).isEqualTo(cut);
         assertThat(restored.listCorrections()).isEqualTo(readings.listCorrections());
@@ -178,17 +178,17 @@ class ReadingsLogTest {
                 (start, end) -> start <= pinnedMillis && pinnedMillis < end);
     }
 
-    private long upload(int device, ReadingChunk chunk) {
+    private long uploadChunk(int device, ReadingChunk chunk) {
         sink.startCommitInterval();
         sink.submit(createBatch(device, chunk), Priority.CURRENT).join();
         return log.readBarrier().join();
     }
 
-    private long correct(String requestId, ReadingChunk chunk) {
+    private long correctChunk(String requestId, ReadingChunk chunk) {
         return append(ReadingsStateMachine.createEntry()
                 .setCorrection(CorrectionEntry.newBuilder()
                         .setRecord(CorrectionRecord.newBuilder().setRequestId(requestId))
-                        .setPackedChunks(ByteString.copyFrom(pack(createBatch(0, chunk))))));
+                        .setPackedChunks(ByteString.copyFrom(packBatch(createBatch(0, chunk))))));
     }
 
     private long append(ReadingsEntry.Builder entry) {
@@ -200,7 +200,7 @@ class ReadingsLogTest {
     }
 
     /** Describes the first three intervals of {@code device}. */
-    private static List<String> describe(ReadingsStateMachine source, long cut, int device) {
+    private static List<String> describeReadings(ReadingsStateMachine source, long cut, int device) {
         ReadingBlock block = source.read(new ReadingQuery(cut, device, device + 1, toMillis(0), toMillis(3)));
         List<String> descriptions = new ArrayList<>();
         for (int offset = 0; offset < block.getIntervalCount(); offset++) {

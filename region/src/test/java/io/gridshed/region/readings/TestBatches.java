@@ -31,7 +31,7 @@ public final class TestBatches {
         return batch;
     }
 
-    public static byte[] pack(ReadingBatch batch) {
+    public static byte[] packBatch(ReadingBatch batch) {
         return batch.toByteArray();
     }
 }

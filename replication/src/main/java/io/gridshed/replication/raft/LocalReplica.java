@@ -151,7 +151,7 @@ final class LocalReplica {
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
-        return submit(() -> server.submitClientRequestAsync(request)).handle((_, error) -> isRefusal(error));
+        return submitCommand(() -> server.submitClientRequestAsync(request)).handle((_, error) -> isRefusal(error));
     }
 
     /** Replaces the members, if this replica leads. */
@@ -163,7 +163,7 @@ final class LocalReplica {
                 nextCallId.incrementAndGet(),
                 selectPeers(members, true),
                 selectPeers(members, false));
-        return submit(() -> server.setConfigurationAsync(request));
+        return submitCommand(() -> server.setConfigurationAsync(request));
     }
 
     /** Hands leadership to the responsive voter with the longest log. */
@@ -184,7 +184,7 @@ final class LocalReplica {
                 nextCallId.incrementAndGet(),
                 successor.get().getFollowerId(),
                 options.tuning().electionTimeout().multipliedBy(6).toMillis());
-        return submit(() -> server.transferLeadershipAsync(request));
+        return submitCommand(() -> server.transferLeadershipAsync(request));
     }
 
     /** {@code NotLeaderException} is no refusal: a deposed leader also reports it for entries that it appended. */
@@ -202,7 +202,7 @@ final class LocalReplica {
                 .toList();
     }
 
-    private static CompletableFuture<Void> submit(Callable<CompletableFuture<RaftClientReply>> command) {
+    private static CompletableFuture<Void> submitCommand(Callable<CompletableFuture<RaftClientReply>> command) {
         try {
             return command.call().thenAccept(reply -> {
                 if (reply.getException() != null) {

@@ -61,7 +61,7 @@ final class PeerClient implements AutoCloseable {
         eventLoops = NettyUtils.newEventLoopGroup(options.groupName() + "-peer-client", 1, /* useEpoll= */ true);
     }
 
-    /** The future fails if the peer is unreachable, or when {@link #closeSilentConnections} gives up on it. */
+    /** The future fails if the peer is unreachable, or when {@link #closeSilentConnections} closes its connection. */
     CompletableFuture<ReplicaStatus> getStatus(LogPeer peer) {
         StatusStream stream;
         synchronized (this) {
@@ -94,7 +94,7 @@ final class PeerClient implements AutoCloseable {
     /** Returns a future of true if {@code leader} certainly did not append {@code entry}. */
     CompletableFuture<Boolean> propose(LogPeer leader, byte[] entry, Duration timeout) {
         // A failed call cannot be repeated in the same term, so it waits for a connection instead of failing.
-        return call(
+        return callPeer(
                         leader,
                         protocol.getProposeMethod(),
                         entry,
@@ -104,13 +104,13 @@ final class PeerClient implements AutoCloseable {
 
     /** Completes once {@code peer} durably refuses appends up to {@code term}. */
     CompletableFuture<Void> fenceTerm(LogPeer peer, long term, Duration timeout) {
-        return call(peer, protocol.getFenceTermMethod(), Longs.toByteArray(term), createOptions(timeout))
+        return callPeer(peer, protocol.getFenceTermMethod(), Longs.toByteArray(term), createOptions(timeout))
                 .thenAccept(_ -> {});
     }
 
     CompletableFuture<Void> changeMembers(LogPeer leader, List<LogPeer> members) {
         byte[] request = RatisTypes.toMemberList(members).toByteArray();
-        return call(leader, protocol.getChangeMembersMethod(), request, createOptions(MEMBERSHIP_CHANGE_TIMEOUT))
+        return callPeer(leader, protocol.getChangeMembersMethod(), request, createOptions(MEMBERSHIP_CHANGE_TIMEOUT))
                 .thenAccept(_ -> {});
     }
 
@@ -127,7 +127,7 @@ final class PeerClient implements AutoCloseable {
         return CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private CompletableFuture<byte[]> call(
+    private CompletableFuture<byte[]> callPeer(
             LogPeer peer, MethodDescriptor<byte[], byte[]> method, byte[] request, CallOptions options) {
         var result = new CompletableFuture<byte[]>();
         Connection connection;

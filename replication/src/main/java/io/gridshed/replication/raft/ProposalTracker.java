@@ -89,7 +89,7 @@ final class ProposalTracker {
             sender.send(Envelope.encode(proposerId, proposal.sequence, term, proposal.payload))
                     .thenAccept(isRefused -> {
                         if (isRefused) {
-                            requeue(proposal, term);
+                            requeueProposal(proposal, term);
                         }
                     });
         }
@@ -112,7 +112,7 @@ final class ProposalTracker {
     /** Reports an applied entry, which may be another replica's. */
     void complete(Envelope envelope, AppliedEntry entry) {
         if (envelope.proposerId() == proposerId) {
-            Proposal proposal = remove(envelope.sequence());
+            Proposal proposal = removeProposal(envelope.sequence());
             if (proposal != null) {
                 proposal.result.complete(entry);
             }
@@ -149,13 +149,13 @@ final class ProposalTracker {
         return queued;
     }
 
-    private synchronized void requeue(Proposal proposal, long refusedTerm) {
+    private synchronized void requeueProposal(Proposal proposal, long refusedTerm) {
         if (proposal.inFlightTerm == refusedTerm) {
             proposal.inFlightTerm = NOT_IN_FLIGHT;
         }
     }
 
-    private synchronized @Nullable Proposal remove(long sequence) {
+    private synchronized @Nullable Proposal removeProposal(long sequence) {
         Proposal proposal = pending.remove(sequence);
         if (proposal != null) {
             pendingBytes -= proposal.getSizeBytes();
@@ -167,7 +167,7 @@ final class ProposalTracker {
         List<Runnable> failures = new ArrayList<>();
         synchronized (this) {
             for (Proposal proposal : pending.values().stream().filter(condition).toList()) {
-                remove(proposal.sequence);
+                removeProposal(proposal.sequence);
                 RuntimeException error = proposal.inFlightTerm == NOT_IN_FLIGHT
                         ? new LogUnavailableException("An entry was not appended to log " + groupName + ": " + reason)
                         : new OutcomeUnknownException(

@@ -71,7 +71,7 @@ final class QuorumBarrier {
 
     private void scheduleNextRound() {
         long elapsedNanos = roundStartTime.elapsedTime().toLong(TimeUnit.NANOSECONDS);
-        schedule(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
+        scheduleTask(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
     }
 
     private void startNextRound() {
@@ -83,7 +83,7 @@ final class QuorumBarrier {
         roundStartTime = Timestamp.currentTime();
         var hasMajority = new CompletableFuture<Boolean>();
         CompletableFuture.anyOf(round, hasMajority).whenComplete((_, _) -> releaseNextRound());
-        attempt(round, hasMajority);
+        attemptRound(round, hasMajority);
     }
 
     /** The next round need not wait until this one's entry is applied. */
@@ -95,7 +95,7 @@ final class QuorumBarrier {
     }
 
     /** Tries to complete {@code round}, and repeats until the round's timeout. */
-    private void attempt(CompletableFuture<Long> round, CompletableFuture<Boolean> hasMajority) {
+    private void attemptRound(CompletableFuture<Long> round, CompletableFuture<Boolean> hasMajority) {
         if (round.isDone()) {
             return;
         }
@@ -113,7 +113,7 @@ final class QuorumBarrier {
                     if (error == null && voterSets.equals(replica.getVoterSets())) {
                         round.complete(appliedIndex);
                     } else {
-                        schedule(() -> attempt(round, hasMajority), RETRY_INTERVAL);
+                        scheduleTask(() -> attemptRound(round, hasMajority), RETRY_INTERVAL);
                     }
                 });
     }
@@ -140,7 +140,7 @@ final class QuorumBarrier {
         return options.tuning().barrierTimeout();
     }
 
-    private void schedule(Runnable task, Duration delay) {
+    private void scheduleTask(Runnable task, Duration delay) {
         executor.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 

@@ -211,8 +211,8 @@ public final class RaftLog implements ReplicatedLog {
             voteFilter.updateBounds(new RestartRule.Bounds(status.getTerm(), RatisTypes.getLastEntry(status)));
         }
         isStarted = true;
-        schedule(timerThread, TICK_INTERVAL, this::runTick);
-        schedule(
+        schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
+        schedulePeriodicTask(
                 reconnectThread,
                 Duration.ofSeconds(1),
                 () -> transport
@@ -224,7 +224,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public CompletableFuture<AppliedEntry> append(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
-        return propose(entry);
+        return proposeEntry(entry);
     }
 
     @Override
@@ -288,7 +288,7 @@ public final class RaftLog implements ReplicatedLog {
             if (adapter.getStartedSnapshotIndex() < minimumIndex) {
                 // Only the apply thread may capture a snapshot, and it runs only for an entry.
                 adapter.requestSnapshot();
-                propose(null).join();
+                proposeEntry(null).join();
             }
             Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
         }
@@ -301,7 +301,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public synchronized void close() {
-        stop();
+        stopLog();
         catchUpThread.interrupt();
         peers.close();
         // RaftServer.close would release the directory only in the background.
@@ -334,7 +334,7 @@ public final class RaftLog implements ReplicatedLog {
 
     private void catchUp() {
         try {
-            new CatchUp(options, replica, peers, voteFilter).run(() -> propose(null));
+            new CatchUp(options, replica, peers, voteFilter).run(() -> proposeEntry(null));
             directory.markInitialized();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
@@ -342,11 +342,11 @@ public final class RaftLog implements ReplicatedLog {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException e) {
-            fail(e);
+            failLog(e);
         }
     }
 
-    private CompletableFuture<AppliedEntry> propose(byte @Nullable [] payload) {
+    private CompletableFuture<AppliedEntry> proposeEntry(byte @Nullable [] payload) {
         CompletableFuture<AppliedEntry> result = proposals.add(payload);
         scheduleSend();
         return result;
@@ -372,7 +372,7 @@ public final class RaftLog implements ReplicatedLog {
 
     private void runTick() {
         if (replica.hasStopped()) {
-            fail(new IllegalStateException("The Raft server stopped after an error or its removal from the group"));
+            failLog(new IllegalStateException("The Raft server stopped after an error or its removal from the group"));
             return;
         }
         updateLeadership();
@@ -396,7 +396,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     /** Stops answering. Returns false if the log had already stopped. */
-    private boolean stop() {
+    private boolean stopLog() {
         if (isStopped.getAndSet(true)) {
             return false;
         }
@@ -407,8 +407,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     /** Closes the replica on a new thread, since the caller may be one that closing waits for. */
-    private void fail(Throwable error) {
-        if (stop()) {
+    private void failLog(Throwable error) {
+        if (stopLog()) {
             LOG.error("Log {} in directory={} has failed", options.groupName(), options.directory(), error);
             Thread.ofPlatform().name(options.groupName() + "-failure").start(() -> {
                 options.fatalErrorHandler().accept(error);
@@ -423,11 +423,11 @@ public final class RaftLog implements ReplicatedLog {
                 task.run();
             }
         } catch (RuntimeException | Error e) {
-            fail(e);
+            failLog(e);
         }
     }
 
-    private void schedule(ScheduledThreadPoolExecutor executor, Duration interval, Runnable task) {
+    private void schedulePeriodicTask(ScheduledThreadPoolExecutor executor, Duration interval, Runnable task) {
         var _ = executor.scheduleWithFixedDelay(() -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -468,7 +468,7 @@ public final class RaftLog implements ReplicatedLog {
 
         @Override
         public void onFatalError(Throwable error) {
-            fail(error);
+            failLog(error);
         }
     }
 }

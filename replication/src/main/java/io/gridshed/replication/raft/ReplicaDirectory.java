@@ -86,20 +86,20 @@ final class ReplicaDirectory {
     /** Makes the directories that Ratis created at its first start durable. */
     void syncLayout() throws IOException {
         for (Path directory : new Path[] {segmentDirectory, groupDirectory, root}) {
-            DurableFiles.sync(directory);
+            DurableFiles.syncPath(directory);
         }
     }
 
     /** Makes the last rename of the term-and-vote file durable. */
     void syncVote() throws IOException {
-        DurableFiles.sync(segmentDirectory);
+        DurableFiles.syncPath(segmentDirectory);
     }
 
     /** Syncs the segment directory if its entries changed. Listing a few names is far cheaper than a second fsync. */
     void syncSegmentNames() throws IOException {
         Set<Path> files = new HashSet<>(MoreFiles.listFiles(segmentDirectory));
         if (!files.equals(syncedSegmentFiles)) {
-            DurableFiles.sync(segmentDirectory);
+            DurableFiles.syncPath(segmentDirectory);
             syncedSegmentFiles = files;
         }
     }
@@ -125,9 +125,9 @@ final class ReplicaDirectory {
 
     private void writeMarker(String name, String content) throws IOException {
         Path temporary = Files.writeString(root.resolve(name + ".tmp"), content + "\n");
-        DurableFiles.sync(temporary);
+        DurableFiles.syncPath(temporary);
         Files.move(temporary, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(root);
-        DurableFiles.sync(root.resolve(".."));
+        DurableFiles.syncPath(root);
+        DurableFiles.syncPath(root.resolve(".."));
     }
 }

@@ -63,7 +63,7 @@ final class SnapshotStore implements StateMachineStorage {
         DurableFiles.deleteTree(receivingDirectory);
         Files.createDirectories(publishedDirectory);
         Path newest = findNewestDirectory();
-        latest = newest == null ? null : load(newest);
+        latest = newest == null ? null : loadSnapshot(newest);
         adoptReceivedSnapshot();
     }
 
@@ -102,16 +102,16 @@ final class SnapshotStore implements StateMachineStorage {
                 manifest.addFiles(previousFile);
                 continue;
             }
-            DurableFiles.sync(path);
+            DurableFiles.syncPath(path);
             if (Files.isRegularFile(path)) {
                 manifest.addFiles(describeFile(path, relativePath.toString()));
             }
         }
         manifest.setCrc32C(computeChecksum(manifest.build()));
-        DurableFiles.sync(Files.write(
+        DurableFiles.syncPath(Files.write(
                 stagingDirectory.resolve(MANIFEST_FILE), manifest.build().toByteArray()));
-        DurableFiles.sync(stagingDirectory);
-        publish(stagingDirectory);
+        DurableFiles.syncPath(stagingDirectory);
+        publishSnapshot(stagingDirectory);
         deleteOlderSnapshots();
     }
 
@@ -152,13 +152,13 @@ final class SnapshotStore implements StateMachineStorage {
         for (Path directory : MoreFiles.listFiles(receivedDirectory)) {
             // Ratis adds a digest file beside each file. State machines must see only their own.
             Set<Path> expectedFiles = new HashSet<>();
-            load(directory).info().getFiles().forEach(file -> expectedFiles.add(file.getPath()));
+            loadSnapshot(directory).info().getFiles().forEach(file -> expectedFiles.add(file.getPath()));
             for (Path path : DurableFiles.listTree(directory)) {
                 if (Files.isRegularFile(path) && !expectedFiles.contains(path)) {
                     Files.delete(path);
                 }
             }
-            publish(directory);
+            publishSnapshot(directory);
         }
         Files.delete(receivedDirectory);
         DurableFiles.deleteTree(receivingDirectory);
@@ -190,16 +190,16 @@ final class SnapshotStore implements StateMachineStorage {
     @Override
     public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
 
-    private synchronized void publish(Path directory) throws IOException {
-        long index = load(directory).manifest().getIndex();
+    private synchronized void publishSnapshot(Path directory) throws IOException {
+        long index = loadSnapshot(directory).manifest().getIndex();
         if (index <= getLastEntry().getIndex()) {
             DurableFiles.deleteTree(directory);
             return;
         }
         Path target = publishedDirectory.resolve("snapshot-%019d".formatted(index));
         Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(publishedDirectory);
-        latest = load(target);
+        DurableFiles.syncPath(publishedDirectory);
+        latest = loadSnapshot(target);
     }
 
     private synchronized void deleteOlderSnapshots() throws IOException {
@@ -217,7 +217,7 @@ final class SnapshotStore implements StateMachineStorage {
                 .orElse(null);
     }
 
-    private static Published load(Path directory) throws IOException {
+    private static Published loadSnapshot(Path directory) throws IOException {
         Path manifestFile = directory.resolve(MANIFEST_FILE);
         var manifest = SnapshotManifest.parseFrom(Files.readAllBytes(manifestFile));
         if (manifest.getFormatVersion() != FORMAT_VERSION || manifest.getCrc32C() != computeChecksum(manifest)) {

@@ -82,7 +82,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         super.initialize(server, groupId, storage);
         snapshots.init(storage);
         directory.syncLayout();
-        advance(snapshots.restoreInto(stateMachine));
+        recordAppliedEntry(snapshots.restoreInto(stateMachine));
     }
 
     @Override
@@ -100,7 +100,7 @@ final class StateMachineAdapter extends BaseStateMachine {
                 entryCountSinceSnapshot++;
                 bytesSinceSnapshot += payload.length;
             }
-            advance(TermIndex.valueOf(entry));
+            recordAppliedEntry(TermIndex.valueOf(entry));
             if (isValid) {
                 proposals.complete(envelope, new AppliedEntry(entry.getIndex(), result));
             }
@@ -115,10 +115,10 @@ final class StateMachineAdapter extends BaseStateMachine {
     /** Ratis calls this for its own entries, such as the one that begins each term. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        advance(TermIndex.valueOf(term, index));
+        recordAppliedEntry(TermIndex.valueOf(term, index));
     }
 
-    private void advance(TermIndex entry) {
+    private void recordAppliedEntry(TermIndex entry) {
         setLastAppliedTermIndex(entry);
         listener.onEntryApplied();
         if (proposals.advanceAppliedTerm(entry.getTerm())) {
@@ -177,7 +177,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             proposals.failInFlight();
             entryCountSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
-            advance(lastEntry);
+            recordAppliedEntry(lastEntry);
             lifeCycleState = LifeCycle.State.RUNNING;
         } catch (IOException | RuntimeException e) {
             listener.onFatalError(e);

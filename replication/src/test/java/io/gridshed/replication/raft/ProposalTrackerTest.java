@@ -19,13 +19,13 @@ class ProposalTrackerTest {
 
     @Test
     void resendsOnlyAfterEntryOfLaterTermIsApplied() {
-        send(1, CompletableFuture.failedFuture(new IllegalStateException("connection reset")));
-        send(1, CompletableFuture.completedFuture(false));
-        send(2, CompletableFuture.completedFuture(false));
+        sendProposal(1, CompletableFuture.failedFuture(new IllegalStateException("connection reset")));
+        sendProposal(1, CompletableFuture.completedFuture(false));
+        sendProposal(2, CompletableFuture.completedFuture(false));
         assertThat(attempts).extracting(Envelope::term).containsExactly(1L);
 
         tracker.advanceAppliedTerm(2);
-        send(2, CompletableFuture.completedFuture(false));
+        sendProposal(2, CompletableFuture.completedFuture(false));
         tracker.complete(attempts.getLast(), new AppliedEntry(7, new byte[0]));
 
         assertThat(attempts).extracting(Envelope::term).containsExactly(1L, 2L);
@@ -34,7 +34,7 @@ class ProposalTrackerTest {
 
     @Test
     void reportsRefusedEntryAsUnavailable() {
-        send(1, CompletableFuture.completedFuture(true));
+        sendProposal(1, CompletableFuture.completedFuture(true));
 
         tracker.failExpired();
 
@@ -43,14 +43,14 @@ class ProposalTrackerTest {
 
     @Test
     void reportsUnansweredEntryAsUnknown() {
-        send(1, new CompletableFuture<>());
+        sendProposal(1, new CompletableFuture<>());
 
         tracker.failExpired();
 
         assertThat(result.exceptionNow()).isInstanceOf(OutcomeUnknownException.class);
     }
 
-    private void send(long term, CompletableFuture<Boolean> isRefused) {
+    private void sendProposal(long term, CompletableFuture<Boolean> isRefused) {
         tracker.sendQueued(term, entry -> {
             attempts.add(Envelope.decode(ByteBuffer.wrap(entry)));
             return isRefused;

@@ -26,8 +26,8 @@ final class RaftLogBenchmark {
                 for (int node : new int[] {leader, (leader + 1) % 3}) {
                     ReplicatedLog log = group.getLog(node);
                     String role = node == leader ? "leader" : "follower";
-                    measure("no-op entry, " + role, () -> log.append(new byte[0]));
-                    measure("quorum read, " + role, log::readBarrier);
+                    measureBarrier("no-op entry, " + role, () -> log.append(new byte[0]));
+                    measureBarrier("quorum read, " + role, log::readBarrier);
                 }
             }
             for (int round = 0; round < 5; round++) {
@@ -38,7 +38,8 @@ final class RaftLogBenchmark {
         }
     }
 
-    private static void measure(String name, Supplier<CompletableFuture<?>> barrier) throws InterruptedException {
+    private static void measureBarrier(String name, Supplier<CompletableFuture<?>> barrier)
+            throws InterruptedException {
         double[] latencyMillis = new double[SAMPLE_COUNT];
         Duration cpuBefore = getCpuTime();
         for (int i = 0; i < SAMPLE_COUNT; i++) {

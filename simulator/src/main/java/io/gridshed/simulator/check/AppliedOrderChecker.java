@@ -16,10 +16,10 @@ final class AppliedOrderChecker extends PromiseChecker {
         LoggedCommand command = row.command();
         boolean isOutdated = command != null && states.compareWithApplied(device, command) < 0;
         if (row.kind() == DeviceLogKind.APPLIED) {
-            require(!isOutdated, () -> describeRow(row) + ": older than " + describeApplied(device));
+            checkCase(!isOutdated, () -> describeRow(row) + ": older than " + describeApplied(device));
         } else if (row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
             boolean isReleased = !states.holdsCurtailment[device] && states.expiresAtMicros[device] != 0;
-            require(!isOutdated && !isReleased, () -> describeRow(row) + ": superseded by " + describeApplied(device));
+            checkCase(!isOutdated && !isReleased, () -> describeRow(row) + ": superseded by " + describeApplied(device));
         }
     }
 

@@ -67,7 +67,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
             return;
         }
         boolean isLate = row.requestSentMicros() > cancelMicros || row.timeMicros() > cancelMicros + toleranceMicros;
-        require(
+        checkCase(
                 !(command.isCurtailment() && isLate),
                 () -> "%s request_sent_us=%d: a curtailment after the cancel acknowledged at received_us=%d"
                         .formatted(describeRow(row), row.requestSentMicros(), cancelMicros));
@@ -82,7 +82,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
         long cancelMicros = event.getCancelAcknowledgedMicros(facts.devices.getRegions(device));
         if (facts.hasMadeContact(device, cancelMicros, nowMicros)) {
             isReported[device] = true;
-            require(
+            checkCase(
                     hasNewerInTransit[device],
                     () ->
                             "device_id=%s was online until time_us=%d, but was sent nothing after the cancel of event_id=%s"

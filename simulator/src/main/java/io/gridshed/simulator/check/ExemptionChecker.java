@@ -68,7 +68,7 @@ final class ExemptionChecker extends PromiseChecker {
         boolean isObeyed = row.kind() == DeviceLogKind.CURTAILMENT_STARTED
                 || (row.kind() == DeviceLogKind.APPLIED && isCurtailment);
         if (optedOutSinceMicros[device] != RunFacts.NEVER) {
-            require(!isObeyed, () -> describeRow(row) + ": opted out since time_us=" + optedOutSinceMicros[device]);
+            checkCase(!isObeyed, () -> describeRow(row) + ": opted out since time_us=" + optedOutSinceMicros[device]);
         }
     }
 
@@ -84,7 +84,7 @@ final class ExemptionChecker extends PromiseChecker {
         long sinceMicros = exemptSinceMicros[device];
         if (sinceMicros != RunFacts.NEVER
                 && (row.requestSentMicros() > sinceMicros || row.timeMicros() > sinceMicros + toleranceMicros)) {
-            require(
+            checkCase(
                     !isCurtailment,
                     () -> describeRow(row) + ": exempt or opted out since "
                             + (sinceMicros == 0 ? "the start" : "received_us=" + sinceMicros));
@@ -94,7 +94,7 @@ final class ExemptionChecker extends PromiseChecker {
     private void checkReleased(int device, long nowMicros) {
         if (facts.deviceStates.holdsCurtailment[device]
                 && facts.hasMadeContact(device, exemptSinceMicros[device], nowMicros)) {
-            require(
+            checkCase(
                     hasReleaseInTransit[device],
                     () -> "device_id=%s was online until time_us=%d, but was sent no release after its exemption"
                             .formatted(facts.devices.getDeviceId(device), nowMicros));

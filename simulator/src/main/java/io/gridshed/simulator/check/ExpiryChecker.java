@@ -38,7 +38,7 @@ final class ExpiryChecker extends PromiseChecker {
             long hardEndMicros = event == null || !event.mayBeAccepted() ? RunFacts.NEVER : event.latestHardEndMicros;
             long limitMicros =
                     Math.min(hardEndMicros, row.timeMicros() + MAX_LEASE_MICROS + RunFacts.SERVER_SKEW_MICROS);
-            require(
+            checkCase(
                     command.expiresAtMicros() > 0 && command.expiresAtMicros() <= limitMicros,
                     () -> "%s: expires_at_us=%d is not within the lease and hard end, which allow %d"
                             .formatted(describeRow(row), command.expiresAtMicros(), limitMicros));
@@ -64,7 +64,7 @@ final class ExpiryChecker extends PromiseChecker {
         if (!isUnexpired) {
             reportedExpiryMicros[device] = expiresAtMicros;
         }
-        require(
+        checkCase(
                 isUnexpired,
                 () -> "device_id=%s is curtailed at time_us=%d, after expires_at_us=%d"
                         .formatted(facts.devices.getDeviceId(device), nowMicros, expiresAtMicros));

@@ -40,10 +40,10 @@ abstract class PromiseChecker {
 
     void finishCheck() {}
 
-    /** Counts one case, and a violation unless {@code isKept}. */
-    final void require(boolean isKept, Supplier<String> violation) {
+    /** Counts one case, and a violation unless {@code isSatisfied}. */
+    final void checkCase(boolean isSatisfied, Supplier<String> violation) {
         caseCount.increment();
-        if (!isKept) {
+        if (!isSatisfied) {
             reportViolation(violation);
         }
     }

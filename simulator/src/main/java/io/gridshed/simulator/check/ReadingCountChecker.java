@@ -148,12 +148,12 @@ final class ReadingCountChecker extends PromiseChecker {
                         .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
                                 && entry.getValue().contains(device));
         long minimumCount = mayShareReadings ? 0 : row.requiredCount;
-        require(
+        checkCase(
                 row.readingCount >= minimumCount && row.readingCount <= windowCount,
                 () -> "%s: reading_count=%d, but %d were acknowledged and the window has %d intervals"
                         .formatted(describeRow(version, device), row.readingCount, minimumCount, windowCount));
         if (row.readingCount == windowCount && row.knownCount == windowCount) {
-            require(
+            checkCase(
                     row.actualWattHours == row.knownWattHours,
                     () -> "%s: actual_wh=%d, but the acknowledged readings total %d"
                             .formatted(describeRow(version, device), row.actualWattHours, row.knownWattHours));
@@ -165,7 +165,7 @@ final class ReadingCountChecker extends PromiseChecker {
         if (otherRow != null && version.startSeconds < other.endSeconds && other.startSeconds < version.endSeconds) {
             long unionSeconds =
                     Math.max(version.endSeconds, other.endSeconds) - Math.min(version.startSeconds, other.startSeconds);
-            require(
+            checkCase(
                     row.readingCount + otherRow.readingCount <= unionSeconds / intervalSeconds,
                     () -> describeRow(version, device) + ": counts an interval that " + other.key + " counts too");
         }

@@ -35,7 +35,7 @@ final class RefusalChecker extends PromiseChecker {
     void finishCheck() {
         for (OperatorRecord attempt : facts.attempts) {
             if (attempt.outcome() == OperatorRecord.Outcome.REFUSED) {
-                require(
+                checkCase(
                         facts.attemptsByRequestId.get(attempt.requestId()).stream()
                                 .noneMatch(other -> RunFacts.isCommitted(other)
                                         && other.receivedMicros() > attempt.sentMicros()
@@ -56,7 +56,7 @@ final class RefusalChecker extends PromiseChecker {
         boolean isInScope = event.scopeRegion == null
                 ? attempt.scope() == null || attempt.scope().isTextual()
                 : event.scopeRegion.equals(region);
-        require(
+        checkCase(
                 !attempt.effectiveRegions().contains(region)
                         && (!isInScope || attempt.refusedRegions().contains(region)),
                 () -> describeAttempt(attempt) + " was not refused for the cut-off region=" + region);

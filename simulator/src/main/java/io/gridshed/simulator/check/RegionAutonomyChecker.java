@@ -63,7 +63,7 @@ final class RegionAutonomyChecker extends PromiseChecker {
                 && periods.encloses(Range.closed(sinceMicros, row.timeMicros()))
                 && states.onlineSinceMicros[device] <= sinceMicros
                 && states.expiresAtMicros[device] < event.getRunningUntilMicros()) {
-            require(
+            checkCase(
                     !states.holdsCurtailment[device]
                             || row.timeMicros() < states.expiresAtMicros[device] - EARLY_EXPIRY_MICROS,
                     () -> describeRow(row) + ": the lease of an online device was not renewed in a cut-off region");
@@ -93,7 +93,7 @@ final class RegionAutonomyChecker extends PromiseChecker {
             long gapStartMicros = fromMicros;
             long gapEndMicros = Math.min(
                     Objects.requireNonNullElse(times.higher(fromMicros), RunFacts.NEVER), period.upperEndpoint());
-            require(
+            checkCase(
                     gapEndMicros - gapStartMicros <= MAX_ROUND_GAP_MICROS,
                     () -> "event_id=%s had no round in the cut-off region=%s from time_us=%d to time_us=%d"
                             .formatted(regionalEvent.eventId(), regionalEvent.region(), gapStartMicros, gapEndMicros));

@@ -36,11 +36,11 @@ final class RequestDurabilityChecker extends PromiseChecker {
             }
             Long revision = attempt.eventRevision();
             if (attempt.action().equals(OperatorRecord.CANCEL_EVENT)) {
-                require(
+                checkCase(
                         round.addedDeviceIds().isEmpty(),
                         () -> describeRound(round) + ": adds devices after " + describeAttempt(attempt));
             } else if (revision != null) {
-                require(
+                checkCase(
                         round.eventRevision() >= revision,
                         () -> "%s: uses event_revision=%d after %s"
                                 .formatted(describeRound(round), round.eventRevision(), describeAttempt(attempt)));
@@ -75,7 +75,7 @@ final class RequestDurabilityChecker extends PromiseChecker {
     private void checkReplays(OperatorRecord attempt) {
         for (OperatorRecord replay : facts.attemptsByRequestId.get(attempt.requestId())) {
             if (replay.sentMicros() > attempt.receivedMicros()) {
-                require(
+                checkCase(
                         replay.outcome() != OperatorRecord.Outcome.REFUSED
                                 || RunFacts.isOvertakenAmend(attempt, replay),
                         () -> "the replay at sent_us=" + replay.sentMicros() + " was refused after "
@@ -93,11 +93,11 @@ final class RequestDurabilityChecker extends PromiseChecker {
         Long laterRevision = later.eventRevision();
         if (earlier.action().equals(OperatorRecord.CANCEL_EVENT)) {
             List<String> regions = later.effectiveRegions();
-            require(
+            checkCase(
                     regions.isEmpty() || !earlier.effectiveRegions().containsAll(regions),
                     () -> describeAttempt(later) + " took effect after " + describeAttempt(earlier));
         } else if (earlierRevision != null && laterRevision != null) {
-            require(
+            checkCase(
                     laterRevision > earlierRevision,
                     () -> describeAttempt(later) + " does not build on " + describeAttempt(earlier));
         }
@@ -110,7 +110,7 @@ final class RequestDurabilityChecker extends PromiseChecker {
                 && submit.effectiveRegions().stream()
                         .anyMatch(region -> facts.faults.canServe(region, dueMicros, dueMicros + START_TIMEOUT_MICROS));
         if (hadTime || startedEventIds.contains(event.eventId)) {
-            require(
+            checkCase(
                     startedEventIds.contains(event.eventId),
                     () -> "no round and no command followed " + describeAttempt(submit));
         }

@@ -46,7 +46,7 @@ final class ResultVersionChecker extends PromiseChecker {
     }
 
     private void checkUnchanged(ResultVersionKey key, ResultRecord first, ResultRecord read) {
-        require(
+        checkCase(
                 read.manifestHash().equals(first.manifestHash())
                         && Objects.equals(read.previousManifestHash(), first.previousManifestHash())
                         && read.verifiedShedKilowattHours() == first.verifiedShedKilowattHours()
@@ -57,14 +57,14 @@ final class ResultVersionChecker extends PromiseChecker {
             String hash = Hashing.sha256()
                     .hashString(document.textValue(), StandardCharsets.UTF_8)
                     .toString();
-            require(hash.equals(read.manifestHash()), () -> key + " has a document that does not match its hash");
+            checkCase(hash.equals(read.manifestHash()), () -> key + " has a document that does not match its hash");
         }
     }
 
     private void checkChain(ResultVersionKey key, ResultRecord manifest) {
         String previousHash = manifest.previousManifestHash();
         List<ResultRecord> predecessor = reads.get(key.withVersion(key.version() - 1));
-        require(
+        checkCase(
                 predecessor.isEmpty()
                         ? (previousHash == null) == (key.version() == 1)
                         : predecessor.getFirst().manifestHash().equals(previousHash),
@@ -74,7 +74,7 @@ final class ResultVersionChecker extends PromiseChecker {
     private void checkRowTotal(ResultVersionKey key, ResultRecord manifest) {
         Double totalWattHours = rowTotalsWattHours.get(key);
         if (totalWattHours != null) {
-            require(
+            checkCase(
                     Math.abs(totalWattHours - manifest.verifiedShedKilowattHours() * 1000) < 0.5,
                     () -> "%s has verified_shed_kwh=%s, but its rows total shed_wh=%s"
                             .formatted(key, manifest.verifiedShedKilowattHours(), totalWattHours));
@@ -88,13 +88,13 @@ final class ResultVersionChecker extends PromiseChecker {
             }
             Long requestedMicros = other.requestedMicros();
             if (requestedMicros != null && requestedMicros > first.readMicros()) {
-                require(
+                checkCase(
                         other.version() >= key.version(),
                         () -> "a request after the read of " + key + " returned the older version=" + other.version());
             } else if (requestedMicros == null
                     && other.region() == null
                     && other.readMicros() > first.readMicros() + LISTING_MICROS) {
-                require(
+                checkCase(
                         reads.get(key).stream()
                                 .anyMatch(read -> Math.abs(read.readMicros() - other.readMicros()) <= LISTING_MICROS),
                         () -> key + " is missing from the listing at read_us=" + other.readMicros());

@@ -17,7 +17,7 @@ final class ScopeChecker extends PromiseChecker {
     void checkDeviceRow(int device, DeviceLogRow row) {
         LoggedCommand command = row.command();
         if (row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
-            require(
+            checkCase(
                     facts.deviceStates.expiresAtMicros[device] != 0,
                     () -> describeRow(row) + ": no curtailment was applied");
         } else if (command != null
@@ -37,7 +37,7 @@ final class ScopeChecker extends PromiseChecker {
             return;
         }
         DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
-        require(
+        checkCase(
                 (event.scopeRegion == null || attributes.regions().contains(event.scopeRegion))
                         && (event.scopeFeeder == null || event.scopeFeeder.equals(attributes.feeder())),
                 () -> "%s: regions=%s feeder=%s is outside the event's scope"

@@ -30,7 +30,7 @@ final class SequenceUniquenessChecker extends PromiseChecker {
         int length = known == null ? 0 : known.length;
         for (int offset = length - ENTRY_LENGTH; known != null && offset >= 0; offset -= ENTRY_LENGTH) {
             if (command.compareSequence(known[offset], known[offset + 1]) == 0) {
-                require(
+                checkCase(
                         known[offset + 2] == fingerprint,
                         () -> describeRow(row) + ": an earlier command has this sequence number and other content");
                 return;

@@ -67,22 +67,22 @@ final class RandomFaultSchedule {
 
     private void addSiteFault(String site, String diskFaultNodeId, double startSeconds, double endSeconds) {
         Map<String, String> wholeSite = Map.of("site", site);
-        Map<String, String> oneNode = Map.of("site", site, "role", choose("leader", "leader", "follower"));
+        Map<String, String> oneNode = Map.of("site", site, "role", chooseOption("leader", "leader", "follower"));
         Map<String, String> otherSite = Map.of(
-                "site", site.equals(ClusterConfig.CENTER) ? choose(scenario.getRegions()) : ClusterConfig.CENTER);
+                "site", site.equals(ClusterConfig.CENTER) ? chooseOption(scenario.getRegions()) : ClusterConfig.CENTER);
         String name = "fault-" + steps.size();
-        String direction = choose("both", "one_way");
+        String direction = chooseOption("both", "one_way");
         double durationSeconds = roundToMillis(endSeconds - startSeconds);
         switch (random.nextInt(9)) {
-            case 0, 1 -> addOutage(name, startSeconds, endSeconds, choose(oneNode, oneNode, wholeSite), "intact");
+            case 0, 1 -> addOutage(name, startSeconds, endSeconds, chooseOption(oneNode, oneNode, wholeSite), "intact");
             case 2 ->
-                addOutage(name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), choose("empty", "old"));
+                addOutage(name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), chooseOption("empty", "old"));
             case 3 -> {
                 addStep(startSeconds, ServerStep.PAUSE, Map.of("servers", oneNode, "save_as", name));
                 addStep(endSeconds, ServerStep.RESUME, Map.of("servers", name));
             }
             case 4, 5, 6 -> {
-                List<Map<String, String>> sides = choose(List.of(
+                List<Map<String, String>> sides = chooseOption(List.of(
                         List.of(oneNode, wholeSite), List.of(wholeSite, oneNode), List.of(wholeSite, otherSite)));
                 addStep(
                         startSeconds,
@@ -113,7 +113,7 @@ final class RandomFaultSchedule {
                                 "duration_s",
                                 durationSeconds));
             default -> {
-                int offsetSeconds = choose(-3600, -5, 2, 30, 3600);
+                int offsetSeconds = chooseOption(-3600, -5, 2, 30, 3600);
                 addStep(
                         startSeconds,
                         ServerStep.STEP_CLOCK,
@@ -129,8 +129,8 @@ final class RandomFaultSchedule {
     }
 
     private void addFleetFault(double startSeconds, double endSeconds) {
-        String region = choose(scenario.getRegions());
-        Map<String, Object> manyDevices = Map.of("region", region, "fraction", choose(0.02, 0.1, 0.3));
+        String region = chooseOption(scenario.getRegions());
+        Map<String, Object> manyDevices = Map.of("region", region, "fraction", chooseOption(0.02, 0.1, 0.3));
         Map<String, Object> fewDevices = Map.of("region", region, "fraction", 0.005);
         String name = "fault-" + steps.size();
         double durationSeconds = roundToMillis(endSeconds - startSeconds);
@@ -138,12 +138,12 @@ final class RandomFaultSchedule {
             case 0, 1 ->
                 addStep(
                         startSeconds,
-                        choose("disconnect_devices", "reboot_devices"),
+                        chooseOption("disconnect_devices", "reboot_devices"),
                         Map.of(
                                 "devices",
                                 manyDevices,
                                 "mode",
-                                choose("silent", "reset"),
+                                chooseOption("silent", "reset"),
                                 "downtime_s",
                                 durationSeconds));
             case 2 -> {
@@ -154,25 +154,25 @@ final class RandomFaultSchedule {
                                 "devices",
                                 manyDevices,
                                 "direction",
-                                choose(DeviceStep.Direction.values()),
+                                chooseOption(DeviceStep.Direction.values()),
                                 "mode",
-                                choose(DeviceStep.HoldMode.values()),
+                                chooseOption(DeviceStep.HoldMode.values()),
                                 "save_as",
                                 name));
                 addStep(
                         endSeconds,
                         "release_messages",
-                        Map.of("messages", name, "order", choose(DeviceStep.ReleaseOrder.values())));
+                        Map.of("messages", name, "order", chooseOption(DeviceStep.ReleaseOrder.values())));
             }
             case 3 ->
-                addStep(startSeconds, "step_clock", Map.of("devices", manyDevices, "offset_s", choose(-7200, 7200)));
+                addStep(startSeconds, "step_clock", Map.of("devices", manyDevices, "offset_s", chooseOption(-7200, 7200)));
             case 4 ->
                 addStep(
                         startSeconds,
                         "inject_reading_faults",
                         Map.of(
                                 "devices", fewDevices,
-                                "fault", choose(DeviceStep.ReadingFault.values()),
+                                "fault", chooseOption(DeviceStep.ReadingFault.values()),
                                 "duration_s", durationSeconds));
             case 5 -> addStep(startSeconds, "opt_out_locally", Map.of("devices", fewDevices, "spread_s", 1));
             case 6 -> addStep(startSeconds, "set_exemption", Map.of("devices", fewDevices));
@@ -180,7 +180,7 @@ final class RandomFaultSchedule {
                 addStep(
                         startSeconds,
                         "move_devices",
-                        Map.of("devices", fewDevices, "destination_region", choose(scenario.getRegions())));
+                        Map.of("devices", fewDevices, "destination_region", chooseOption(scenario.getRegions())));
         }
     }
 
@@ -190,11 +190,11 @@ final class RandomFaultSchedule {
     }
 
     @SafeVarargs
-    private <T> T choose(T... options) {
+    private <T> T chooseOption(T... options) {
         return options[random.nextInt(options.length)];
     }
 
-    private <T> T choose(List<T> options) {
+    private <T> T chooseOption(List<T> options) {
         return options.get(random.nextInt(options.size()));
     }
 

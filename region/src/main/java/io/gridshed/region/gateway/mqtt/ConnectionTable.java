@@ -26,8 +26,8 @@ final class ConnectionTable implements DeviceLink {
         connections.compute(deviceIndex, (_, existing) -> {
             List<DeviceConnection> list = existing == null ? new ArrayList<>(1) : existing;
             if (list.size() == MAX_CONNECTIONS_PER_DEVICE) {
-                int victimIndex = list.getFirst().equals(findSubscriber(deviceIndex)) ? 1 : 0;
-                list.remove(victimIndex).scheduleDisconnect(Disconnect.QUOTA_EXCEEDED);
+                int evictedIndex = list.getFirst().equals(findSubscriber(deviceIndex)) ? 1 : 0;
+                list.remove(evictedIndex).scheduleDisconnect(Disconnect.QUOTA_EXCEEDED);
             }
             list.add(connection);
             return list;

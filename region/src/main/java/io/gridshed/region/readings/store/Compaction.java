@@ -35,7 +35,7 @@ final class Compaction {
     }
 
     /** Writes the readings of {@code inputs}, which are consecutive in log order, to one new segment. */
-    static Segment merge(List<Segment> inputs, Path directory, ReadingGrid grid) throws IOException {
+    static Segment mergeSegments(List<Segment> inputs, Path directory, ReadingGrid grid) throws IOException {
         Segment.Scope first = inputs.getFirst().getScope();
         var scope = new Segment.Scope(
                 first.partition(),

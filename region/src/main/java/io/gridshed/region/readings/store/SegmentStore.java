@@ -131,7 +131,7 @@ public final class SegmentStore implements ReadingStore {
                 List.of());
         // Passing through the flush thread orders the deletion after snapshots that were captured earlier.
         flushThread.execute(() -> {
-            var _ = submit(compactionThread, deletion);
+            var _ = submitTask(compactionThread, deletion);
         });
     }
 
@@ -140,7 +140,7 @@ public final class SegmentStore implements ReadingStore {
         startFlush();
         Path checkpoint = directory.resolve("checkpoint-" + checkpointCount++);
         // This runs before any later flush, so the segments then hold exactly the entries applied so far.
-        CompletableFuture<Void> linked = submit(flushThread, () -> linkSegments(checkpoint));
+        CompletableFuture<Void> linked = submitTask(flushThread, () -> linkSegments(checkpoint));
         return target -> {
             linked.join();
             for (Path file : MoreFiles.listFiles(checkpoint)) {
@@ -152,11 +152,11 @@ public final class SegmentStore implements ReadingStore {
 
     @Override
     public void restoreSnapshot(Path snapshotDirectory) {
-        submit(flushThread, () -> {}).join();
+        submitTask(flushThread, () -> {}).join();
         pendingFlushes.clear();
         activeMemtable = new Memtable(grid);
         List<Memtable> memtables = List.of(activeMemtable);
-        submit(compactionThread, () -> {
+        submitTask(compactionThread, () -> {
                     segmentLock.writeLock().lock();
                     try {
                         deleteSegments(view.segmentsByPartition().values());
@@ -164,7 +164,7 @@ public final class SegmentStore implements ReadingStore {
                         for (Path file : MoreFiles.listFiles(snapshotDirectory)) {
                             segments.add(new Segment(Files.createLink(directory.resolve(file.getFileName()), file)));
                         }
-                        publish(segments, memtables);
+                        publishView(segments, memtables);
                     } finally {
                         segmentLock.writeLock().unlock();
                     }
@@ -228,7 +228,7 @@ public final class SegmentStore implements ReadingStore {
                     ImmutableList.copyOf(Iterables.concat(view.memtables(), List.of(activeMemtable))));
         }
         pendingFlushes.removeIf(flush -> flush.state() == Future.State.SUCCESS);
-        pendingFlushes.add(submit(flushThread, () -> flush(full)));
+        pendingFlushes.add(submitTask(flushThread, () -> flush(full)));
     }
 
     private void flush(Memtable memtable) throws IOException {
@@ -236,17 +236,17 @@ public final class SegmentStore implements ReadingStore {
         activePartitions =
                 segments.stream().map(segment -> segment.getScope().partition()).collect(Collectors.toSet());
         synchronized (this) {
-            publish(
+            publishView(
                     Iterables.concat(view.segmentsByPartition().values(), segments),
                     view.memtables().stream()
                             .filter(other -> !other.equals(memtable))
                             .toList());
         }
-        var _ = submit(compactionThread, this::compact);
+        var _ = submitTask(compactionThread, this::compactSegments);
     }
 
     /** Runs one merge and queues the next, so that deletions and restores need not wait for all of them. */
-    private void compact() throws IOException {
+    private void compactSegments() throws IOException {
         ImmutableListMultimap<Long, Segment> segments = view.segmentsByPartition();
         List<Segment> inputs = segments.keySet().stream()
                 .map(partition ->
@@ -254,8 +254,8 @@ public final class SegmentStore implements ReadingStore {
                 .max(Comparator.comparingInt(List::size))
                 .orElse(List.of());
         if (!inputs.isEmpty()) {
-            replaceSegments(inputs, List.of(Compaction.merge(inputs, directory, grid)));
-            var _ = submit(compactionThread, this::compact);
+            replaceSegments(inputs, List.of(Compaction.mergeSegments(inputs, directory, grid)));
+            var _ = submitTask(compactionThread, this::compactSegments);
         }
     }
 
@@ -263,12 +263,12 @@ public final class SegmentStore implements ReadingStore {
         synchronized (this) {
             List<Segment> segments = new ArrayList<>(view.segmentsByPartition().values());
             segments.removeAll(Set.copyOf(removed));
-            publish(Iterables.concat(segments, added), view.memtables());
+            publishView(Iterables.concat(segments, added), view.memtables());
         }
         deleteSegments(removed);
     }
 
-    private synchronized void publish(Iterable<Segment> segments, List<Memtable> memtables) {
+    private synchronized void publishView(Iterable<Segment> segments, List<Memtable> memtables) {
         List<Segment> sorted = ImmutableList.sortedCopyOf(
                 Comparator.comparingLong(segment -> segment.getScope().firstLogIndex()), segments);
         view = new View(Multimaps.index(sorted, segment -> segment.getScope().partition()), memtables);
@@ -300,7 +300,7 @@ public final class SegmentStore implements ReadingStore {
     }
 
     /** After one task has failed, all later ones fail too: a snapshot without that task's readings would lose them. */
-    private CompletableFuture<Void> submit(ExecutorService executor, IoTask task) {
+    private CompletableFuture<Void> submitTask(ExecutorService executor, IoTask task) {
         return CompletableFuture.runAsync(
                 () -> {
                     if (failure != null) {

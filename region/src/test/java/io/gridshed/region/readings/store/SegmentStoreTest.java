@@ -3,7 +3,7 @@ package io.gridshed.region.readings.store;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
-import static io.gridshed.region.readings.TestBatches.pack;
+import static io.gridshed.region.readings.TestBatches.packBatch;
 import static io.gridshed.region.readings.TestBatches.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,7 +88,7 @@ class SegmentStoreTest {
     void mergesSegmentsAndStoresResentReadingsOnce() throws IOException {
         try (SegmentStore store = openStore("store", 1)) {
             int[] wattHours = new Random(1).ints(72, 0, 100_000).toArray();
-            byte[] packed = pack(createBatch(0, createChunk(0, wattHours)));
+            byte[] packed = packBatch(createBatch(0, createChunk(0, wattHours)));
             store.add(new LoggedBatch(1, false, packed, Map.of()));
             writeSnapshot(store, "first");
             long singleCopyBytes = store.getDiskBytes();
@@ -106,9 +106,9 @@ class SegmentStoreTest {
     @Test
     void snapshotsShareUnchangedFiles() throws IOException {
         try (SegmentStore store = openStore("store", 1 << 20)) {
-            store.add(new LoggedBatch(1, false, pack(createBatch(0, createChunk(0, 5))), Map.of()));
+            store.add(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
             Path firstFile = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "first")));
-            store.add(new LoggedBatch(2, false, pack(createBatch(0, createChunk(100, 5))), Map.of()));
+            store.add(new LoggedBatch(2, false, packBatch(createBatch(0, createChunk(100, 5))), Map.of()));
 
             Path secondFile = writeSnapshot(store, "second").resolve(firstFile.getFileName());
 
@@ -121,7 +121,7 @@ class SegmentStoreTest {
         Path file;
         Map<Key, Value> expected;
         try (SegmentStore store = openStore("store", 1 << 20)) {
-            store.add(new LoggedBatch(1, false, pack(createBatch(300, createChunk(0, 5, 6, 7))), Map.of()));
+            store.add(new LoggedBatch(1, false, packBatch(createBatch(300, createChunk(0, 5, 6, 7))), Map.of()));
             file = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "snapshot")));
             expected = readStore(store, createFullQuery(1));
         }
@@ -143,7 +143,7 @@ class SegmentStoreTest {
     void failsSnapshotsAfterFailedFlush() throws IOException {
         try (SegmentStore store = openStore("store", 1)) {
             Files.delete(directory.resolve("store"));
-            store.add(new LoggedBatch(1, false, pack(createBatch(0, createChunk(0, 5))), Map.of()));
+            store.add(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
             await().atMost(Duration.ofSeconds(60)).until(() -> !fatalErrors.isEmpty());
             Files.createDirectory(directory.resolve("store"));
 
@@ -183,7 +183,7 @@ class SegmentStoreTest {
                 limits.put(device, LIMIT_WATT_HOURS);
             }
         }
-        return new LoggedBatch(logIndex, isCorrection, pack(batch), limits);
+        return new LoggedBatch(logIndex, isCorrection, packBatch(batch), limits);
     }
 
     private static ReadingQuery createRandomQuery(long cut, Random random) {

@@ -150,7 +150,7 @@ public final class SimulatedLog implements ReplicatedLog {
         }
         boolean haveOldElectionsEnded = process.getTrueMicros() - startMicros > 4 * Consensus.ELECTION_TIMEOUT_MICROS;
         Map<String, ReplicaStatus> statuses = new TreeMap<>(Map.of(nodeId, describeReplica()));
-        askPeers(SimulatedLog::describeReplica, status -> statuses.put(status.getNodeId(), status));
+        queryPeers(SimulatedLog::describeReplica, status -> statuses.put(status.getNodeId(), status));
         process.scheduleTask(STATUS_TIMEOUT_MICROS, () -> {
             RestartRule.Decision decision = RestartRule.evaluate(nodeId, statuses, haveOldElectionsEnded, fenceTerm);
             if (decision instanceof RestartRule.Fence fence) {
@@ -209,7 +209,7 @@ public final class SimulatedLog implements ReplicatedLog {
     }
 
     /** A peer for which {@code question} returns null does not answer. */
-    private <T> void askPeers(Function<SimulatedLog, @Nullable T> question, Consumer<T> answerConsumer) {
+    private <T> void queryPeers(Function<SimulatedLog, @Nullable T> question, Consumer<T> answerConsumer) {
         for (SimulatedLog peer : group.getReplicas()) {
             if (!peer.nodeId.equals(nodeId)) {
                 process.sendMessage(peer.process, () -> {
@@ -235,7 +235,7 @@ public final class SimulatedLog implements ReplicatedLog {
                 Math.min(remainingMicros, STATUS_TIMEOUT_MICROS), () -> readQuorum(result, deadlineMicros));
         if (readiness.isDone()) {
             List<TermIndex> lastEntries = new ArrayList<>(List.of(disk.getLastEntry()));
-            this.<TermIndex>askPeers(peer -> peer.readiness.isDone() ? peer.disk.getLastEntry() : null, entry -> {
+            this.<TermIndex>queryPeers(peer -> peer.readiness.isDone() ? peer.disk.getLastEntry() : null, entry -> {
                 lastEntries.add(entry);
                 if (!result.isDone() && group.isMajority(lastEntries.size())) {
                     barrierWaits.add(new BarrierWait(Collections.max(lastEntries), result));
