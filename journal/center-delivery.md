@@ -32,8 +32,8 @@ Two problems followed from the choice.
 bitmap instead, and the message is built from the directory when it is sent. That also made a rebuild nearly free: it
 enqueues the whole region once more.
 
-**Head-of-line blocking.** A region answers an exemption only when it is in effect on the devices, after up to 14 s. Sent
-strictly one at a time, ten exemptions could take 140 s, and the tenth device would stay curtailed for that long. The next
+**Head-of-line blocking.** A region answers an exemption only when it is in effect on the devices, after about 12 s. Sent
+strictly one at a time, ten exemptions could take two minutes, and the tenth device would stay curtailed for that long. The next
 item now goes out as soon as the region's status shows the previous one committed, and answers are recorded in order.
 `ReconciliationTest.sendsAnExemptionWhileAnEarlierOneIsNotYetInEffect` holds this. An exemption still queues behind the
 batches of a running import; it is reported as pending meanwhile.

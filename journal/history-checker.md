@@ -26,7 +26,7 @@ that can lag. A checker that is too strict raises false alarms under load, and o
   count of credited intervals instead.
 
 Each checker has tests with a violating history, which must trip that checker and no other, and with the nearest legal one.
-These are written histories. Injecting the bugs into running servers is still open.
+These are written histories. The [deterministic simulation](deterministic-simulation.md) injects bugs into running code.
 
 ## First real histories
 

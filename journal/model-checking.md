@@ -33,4 +33,5 @@ it reached one. Now compilation dominates, and the 25 checks take 23 s.
   vote. Each of the rule's parts (entry bound, term bound on votes, term bound on appends, both peers) now has its own bug,
   and the test requires the named property, not just any failure.
 
-The models found no flaw in the rules themselves.
+These three models found no flaw in the rules. A later model of five voters found two; see
+[the Ratis safeguards](ratis-safeguards.md#five-voters-need-more-than-three-replies).
