@@ -19,7 +19,8 @@ final class AppliedOrderChecker extends PromiseChecker {
             checkCase(!isOutdated, () -> describeRow(row) + ": older than " + describeApplied(device));
         } else if (row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
             boolean isReleased = !states.holdsCurtailment[device] && states.expiresAtMicros[device] != 0;
-            checkCase(!isOutdated && !isReleased, () -> describeRow(row) + ": superseded by " + describeApplied(device));
+            checkCase(
+                    !isOutdated && !isReleased, () -> describeRow(row) + ": superseded by " + describeApplied(device));
         }
     }
 

@@ -76,7 +76,8 @@ final class RandomFaultSchedule {
         switch (random.nextInt(9)) {
             case 0, 1 -> addOutage(name, startSeconds, endSeconds, chooseOption(oneNode, oneNode, wholeSite), "intact");
             case 2 ->
-                addOutage(name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), chooseOption("empty", "old"));
+                addOutage(
+                        name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), chooseOption("empty", "old"));
             case 3 -> {
                 addStep(startSeconds, ServerStep.PAUSE, Map.of("servers", oneNode, "save_as", name));
                 addStep(endSeconds, ServerStep.RESUME, Map.of("servers", name));
@@ -165,7 +166,10 @@ final class RandomFaultSchedule {
                         Map.of("messages", name, "order", chooseOption(DeviceStep.ReleaseOrder.values())));
             }
             case 3 ->
-                addStep(startSeconds, "step_clock", Map.of("devices", manyDevices, "offset_s", chooseOption(-7200, 7200)));
+                addStep(
+                        startSeconds,
+                        "step_clock",
+                        Map.of("devices", manyDevices, "offset_s", chooseOption(-7200, 7200)));
             case 4 ->
                 addStep(
                         startSeconds,
