@@ -34,5 +34,5 @@ suspension can still go unnoticed until the sample.
 
 - A cell that restarts with wall clocks behind real time, but ahead of its log, cannot notice.
 - A cell that starts with most wall clocks far ahead logs that time, and returns at only 250 ppm. With just two voters up,
-  one such clock is enough.
+  one such clock was enough, until the [fault audit](fault-audit.md) made a start wait for the third.
 - The voter count comes from the configuration at start, not from the log's membership.

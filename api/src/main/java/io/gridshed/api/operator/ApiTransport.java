@@ -20,11 +20,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Sends requests to whichever node of a site answers, starting with the one that answered last. Thread-safe. */
 final class ApiTransport implements AutoCloseable {
@@ -84,7 +87,8 @@ final class ApiTransport implements AutoCloseable {
 
     /**
      * Moves on to the next node when an attempt fails. A request with a hedge delay also goes there after that
-     * delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout.
+     * delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout. While
+     * such an attempt is outstanding, the nodes that failed get the request again, one per hedge delay.
      */
     private InputStream tryEveryNode(ApiRequest request) throws InterruptedException {
         Duration hedgeDelay = requireNonNullElse(
@@ -92,15 +96,24 @@ final class ApiTransport implements AutoCloseable {
         var completions = new ExecutorCompletionService<InputStream>(Thread::startVirtualThread);
         var nodeIndexByAttempt = new IdentityHashMap<Future<InputStream>, Integer>();
         int firstIndex = preferredIndex;
+        Queue<Integer> dueIndexes = new ArrayDeque<>();
+        IntStream.range(0, nodes.size()).forEach(offset -> dueIndexes.add((firstIndex + offset) % nodes.size()));
+        Queue<Integer> failedIndexes = new ArrayDeque<>();
+        long retryDeadlineNanos = System.nanoTime() + request.attemptTimeout().toNanos();
         try {
-            for (int startedCount = 0; ; ) {
-                if (startedCount < nodes.size()) {
-                    int nodeIndex = (firstIndex + startedCount++) % nodes.size();
+            while (true) {
+                if (!dueIndexes.isEmpty()) {
+                    int nodeIndex = dueIndexes.remove();
                     nodeIndexByAttempt.put(
                             completions.submit(() -> sendToNode(nodes.get(nodeIndex), request)), nodeIndex);
                 }
                 Future<InputStream> attempt = completions.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
                 if (attempt == null) {
+                    if (dueIndexes.isEmpty()
+                            && !failedIndexes.isEmpty()
+                            && System.nanoTime() - retryDeadlineNanos < 0) {
+                        dueIndexes.add(failedIndexes.remove());
+                    }
                     continue;
                 }
                 int nodeIndex = requireNonNull(nodeIndexByAttempt.remove(attempt));
@@ -109,7 +122,8 @@ final class ApiTransport implements AutoCloseable {
                     return attempt.resultNow();
                 }
                 Throwable failure = attempt.exceptionNow();
-                boolean isLastAttempt = startedCount == nodes.size() && nodeIndexByAttempt.isEmpty();
+                failedIndexes.add(nodeIndex);
+                boolean isLastAttempt = dueIndexes.isEmpty() && nodeIndexByAttempt.isEmpty();
                 if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
                     Throwables.throwIfUnchecked(failure);
                     throw new IllegalStateException(failure);

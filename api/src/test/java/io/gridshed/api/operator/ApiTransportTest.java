@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,24 @@ class ApiTransportTest {
         ApiTransport transport = createTransport(startNode(_ -> {}), startNode(exchange -> {
             exchange.sendResponseHeaders(200, 1);
             exchange.getResponseBody().write(7);
+            exchange.close();
+        }));
+        ApiRequest request = ApiRequest.of("POST", "/")
+                .withAttemptTimeout(Duration.ofHours(1))
+                .withHedgeDelay(Duration.ofMillis(50));
+
+        assertThat(transport.openResponse(request).readAllBytes()).containsExactly(7);
+    }
+
+    @Test
+    void triesAFailedNodeAgainWhileAnotherStaysSilent() throws IOException {
+        var requestCount = new AtomicInteger();
+        ApiTransport transport = createTransport(startNode(_ -> {}), startNode(exchange -> {
+            // Closing an exchange without a response closes its connection.
+            if (requestCount.incrementAndGet() > 2) {
+                exchange.sendResponseHeaders(200, 1);
+                exchange.getResponseBody().write(7);
+            }
             exchange.close();
         }));
         ApiRequest request = ApiRequest.of("POST", "/")
