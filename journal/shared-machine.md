@@ -27,7 +27,7 @@ datagrams per connected device, where 14 suffice.
 |---|---|---|
 | C1 only | Compilers fell to 0.4 cores, but a gateway exchange cost 28 µs (on the slowest machine) against 13-17 µs with C2. C1 has no AES or SHA intrinsics. | Only on 7 cores or fewer |
 | C2 for all but gRPC and Raft | Compilers still took 2 cores for a minute: the JDK classes under gRPC are most of it. | No |
-| C2 for a list of per-device packages, with lower thresholds | 339,000 devices after 100 s became 467,000 after 120 s: no gain in rate by itself. Compilers fell from 0.85 to 0.3 cores. | Yes |
+| C2 for a list of per-device packages, with lower thresholds | Against the row above, no gain in rate while Raft filled the machine, but compilers fell from 0.85 to 0.3 cores. See the comparison below. | Yes |
 | Barriers for syncs every 150 ms instead of 50; polls every 10 ms instead of 5, and 50 on the backlog port; simulator sleeps of 4 ms instead of 1; a boot window of 1,500 per loop; region counts reused; a loop per core | Together with the row above and cheaper Raft status calls, on the fastest machine: 4,000 became 16,000 devices a second, and 1M connected in 102 s. | Yes |
 | One processor and the serial collector per node | No visible gain. | No |
 | No uncommon traps | In the first event, server compilers took about 3 CPU-seconds against 7 (on two different machines). Reach time did not visibly improve. | Yes |
@@ -55,6 +55,48 @@ Together, on the same machine: 8.2 s and 3.2 s, no dropped datagram, and 4.1 s f
 
 A round-trip estimate taken during congestion lasted for minutes, at one sample per 12.5 s. It now drops at once, and a returning
 device promotes its standby after one timeout.
+
+The whole storm at 400,000 devices, before and after that, on one machine: returning devices held their state after 8.8 s and
+1.7 s (p95), and the last backlog was durable after 100 s and 61 s. The dispatch's worst-region p95 was 3.6 s and 4.2 s, and the
+cancel's 3.1 s and 2.0 s. We have not found why the last few devices are so late.
+
+## One setting at a time
+
+`gridshed bench --device-count 400000` at e709e2f. Each group alternated on one machine, and every run had 0 violations. Times
+are seconds, with one value per run; reach is p95.
+
+| Variant | Connect | First event | Cancel | Second event |
+|---|---|---|---|---|
+| **C2 for listed packages** | 45 | 3.2 | 1.9 | 1.8 |
+| C2 for everything, with default thresholds and inlining | 129 | 6.4 | 2.2 | 2.9 |
+| | | | | |
+| **Parallel collector** | 45, 45, 49 | 3.1, 2.8, 3.1 | 1.5, 1.4, 1.3 | 1.5, 1.5, 2.2 |
+| G1 | 45, 44, 44 | 2.3, 2.9, 2.0 | 1.4, 1.3, 1.2 | 1.4, 1.4, 1.8 |
+| ZGC | 44, 50, 54 | 2.7, 2.2, 2.5 | 1.7, 1.6, 1.7 | 1.6, 1.6, 1.6 |
+| | | | | |
+| **Poll every 10 ms, barriers every 50 ms** | 44, 65, 45 | 4.0, 3.2, 4.1 | 1.3, 1.4, 1.3 | 1.5, 1.7, 1.7 |
+| Wake up per datagram | 50, 60, 45 | 6.0, 3.3, 2.9 | 1.4, 1.9, 1.5 | 2.6, 3.2, 1.4 |
+| Barriers every 17 ms | 84, 64, 24 | 3.5, 5.3, 2.0 | 2.0, 1.4, 1.4 | 2.3, 1.9, 1.5 |
+| | | | | |
+| **Delayed standby** (the slowest machine) | 130, 131 | 4.3, 5.7 | 2.4, 2.9 | 2.3, 3.5 |
+| Both nodes push | 115, 109 | 4.2, 4.1 | 2.7, 3.2 | 3.7, 3.4 |
+| Only the primary pushes | 109, 115 | 2.7, 3.9 | 2.5, 2.2 | 2.9, 2.4 |
+
+- The compiler list is the clearest gain, in one pair of runs.
+- **We assumed that the parallel collector was faster, and it was not**: G1 was ahead in 8 of 9 pairs, mostly by 0.1 s. The default
+  has not changed, because all 5M runs used it. Compare them at that size next.
+- Polling saves about 1.3 cores: the servers used 2.0-3.4 before a step, against 3.2-4.8 with a wake-up per datagram.
+- The barrier interval and the push modes are within the noise here. [gateway-push.md](gateway-push.md) shows what a standby
+  gains when a node fails.
+
+## 5M devices
+
+Two 32-core machines of one type connected 4.75M devices in about 265 s (e709e2f) and 100 s (2dacd64, with the faster recovery of
+round-trip estimates and a larger young generation in the simulator). The hosts' load also differed. In the first, the machine was
+57% busy when idle and 85% during uploads, and the simulator paused for up to 0.5 s per collection during an event. The reach
+times of the second are in docs/performance.md, and miss the targets by a factor of 2 or more. Their tails are long against their
+medians, as on 8 saturated cores, which again suggests that a few threads get too little CPU. The next steps: measure without the
+nice values, record lag per loop, and cut the idle traffic.
 
 ## Wrong guesses and open problems
 
