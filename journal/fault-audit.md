@@ -70,7 +70,10 @@ No promise was violated in the three runs. Cases are summed over the three deplo
 
 Without the fault record, run 3 shows two devices that were online for 60 s and were sent no release. Their region answered no request for
 about 30 s of each of those minutes. P9 and P10 have few cases, because theirs are gaps between rounds and refused requests.
-LONGCUT
+
+`scenarios/long-cut-off.yaml` ran once, with 20,000 devices on one 8-core machine, and had no violation (87 cases of P9). Through a cut of
+15.5 minutes, a failover and a power cut on the whole cell, the true shed stayed at 2.02 to 2.03 MW against a target of 2 MW in every minute,
+and no device started curtailment twice.
 
 | Second checker, run 3 | Cases | Failures |
 |---|---|---|
