@@ -57,7 +57,8 @@ Each exception is as narrow as we could make it, and has tests on both sides.
 
 ## Cost
 
-The first run of seeds 1 to 100,000 after these fixes had no violation. It took 185 ms of CPU per seed, JIT compilation
+The first run of seeds 1 to 100,000 after these fixes had no violation, and neither had two repeats on later builds.
+The first took 185 ms of CPU per seed, JIT compilation
 included, for 225 simulated seconds on average. The eight virtual machines differed in speed by a factor of up to 2.6. With
 16 processes on 8 cores, most processes finished under 100 seeds in their first 170 s, so use one process per core.
 
@@ -66,5 +67,5 @@ every 15 ms only while they have work and otherwise every 100 ms, and only 4% of
 therefore among the rarer cases.
 
 The injected bugs share one rewritten copy of the product, with a switch in test code, so that the JIT compiles it once. Their
-tests search from seed 1 instead of naming a seed: two ordinary changes moved the first seed that catches the missing restart rule from
-15 to 36.
+tests search from seed 1 instead of naming a seed: the first seed that catches the missing restart rule was 15, 36 and 64 on three
+builds of one afternoon.
