@@ -16,7 +16,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** After this many failed attempts, a healthy standby becomes the primary. It costs one sync. */
     private static final int PROMOTION_FAILURE_COUNT = 2;
 
-    /** After this many, the link gives up its session and tries another node. */
+    /** After this many, the link closes its session and tries another node. */
     private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
 
     private static final int KEEPALIVE_TIMEOUT_MILLIS = 3_000;

@@ -19,7 +19,7 @@ public final class InMemoryLog implements ReplicatedLog {
 
     public InMemoryLog(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
-        leadership.update(true);
+        leadership.setLeader(true);
     }
 
     @Override
@@ -76,7 +76,7 @@ public final class InMemoryLog implements ReplicatedLog {
 
     /** Gains or loses leadership, and notifies the listeners. */
     public void setLeader(boolean isLeader) {
-        leadership.update(isLeader);
+        leadership.setLeader(isLeader);
     }
 
     /** Returns a log whose {@code replica} was restored from a snapshot written to the empty {@code directory}. */

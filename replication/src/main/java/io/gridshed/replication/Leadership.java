@@ -21,7 +21,7 @@ public final class Leadership {
     }
 
     /** Notifies the listeners if {@code newValue} differs from the current value. */
-    public synchronized void update(boolean newValue) {
+    public synchronized void setLeader(boolean newValue) {
         if (newValue != isLeader) {
             isLeader = newValue;
             listeners.forEach(listener -> listener.onLeadershipChange(newValue));

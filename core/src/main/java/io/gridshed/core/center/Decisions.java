@@ -12,18 +12,18 @@ final class Decisions {
 
     private Decisions() {}
 
-    static Decision refuse(Refusal.Reason reason, String detail) {
+    static Decision refuseRequest(Refusal.Reason reason, String detail) {
         return Decision.newBuilder()
                 .setRefusal(Refusal.newBuilder().setReason(reason).setDetail(detail))
                 .build();
     }
 
     static Decision refuseAsConflict(String detail) {
-        return refuse(Refusal.Reason.REASON_CONFLICT, detail);
+        return refuseRequest(Refusal.Reason.REASON_CONFLICT, detail);
     }
 
     static Decision refuseAsUnknown(String field, Collection<String> ids) {
-        return refuse(Refusal.Reason.REASON_NOT_FOUND, "Unknown " + field + ": " + listIds(ids));
+        return refuseRequest(Refusal.Reason.REASON_NOT_FOUND, "Unknown " + field + ": " + listIds(ids));
     }
 
     static Decision acceptForRegions(Collection<String> regions) {

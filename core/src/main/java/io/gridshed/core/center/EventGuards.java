@@ -44,7 +44,7 @@ public final class EventGuards {
     }
 
     static Decision requireConfirmation(List<String> warnings) {
-        return Decisions.refuse(
+        return Decisions.refuseRequest(
                 Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
                 String.join(" ", warnings) + " To proceed, send a new request with \"confirm\": true (--confirm).");
     }

@@ -42,7 +42,7 @@ public final class ChangeIndex {
     }
 
     /** Expires the unpinned partitions with readings that end by {@code beforeMillis}. Returns all expired ones. */
-    public synchronized SortedSet<Long> expire(long beforeMillis, RetentionPins pins) {
+    public synchronized SortedSet<Long> expirePartitions(long beforeMillis, RetentionPins pins) {
         long endInterval = grid.getFirstInterval(grid.getPartition(grid.getInterval(beforeMillis)));
         SortedSet<Long> candidates = new TreeSet<>();
         for (Range<Long> range : lastChanges
@@ -77,7 +77,7 @@ public final class ChangeIndex {
         snapshot.addAllExpiredPartitions(List.copyOf(expiredPartitions));
     }
 
-    public synchronized void restore(ReadingsSnapshot snapshot) {
+    public synchronized void restoreState(ReadingsSnapshot snapshot) {
         lastChanges.clear();
         for (ReadingsSnapshot.ChangedRange range : snapshot.getChangedRangesList()) {
             lastChanges.put(Range.closedOpen(range.getFirstInterval(), range.getEndInterval()), range.getLogIndex());

@@ -61,7 +61,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     @Override
     public byte[] apply(long index, byte[] bytes) {
-        ReadingsEntry entry = parseEntry(bytes);
+        ReadingsEntry entry = parseMessage(ReadingsEntry.parser(), bytes, "The readings log entry at index=" + index);
         checkState(
                 entry.getFormatVersion() == FORMAT_VERSION,
                 "Readings log index=%s has unsupported formatVersion=%s",
@@ -76,7 +76,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                         Map.copyOf(entry.getUpload().getLimitWattHoursMap())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
             case EXPIRE_BEFORE_MILLIS -> {
-                store.deletePartitions(changes.expire(entry.getExpireBeforeMillis(), pins));
+                store.deletePartitions(changes.expirePartitions(entry.getExpireBeforeMillis(), pins));
                 outbox.expireBatches(entry.getExpireBeforeMillis());
             }
             case ADD_TO_OUTBOX ->
@@ -121,7 +121,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                             grid.getIntervalSeconds()));
         }
         // Expiry becomes visible before the files go, and result versions only after their readings.
-        changes.restore(state);
+        changes.restoreState(state);
         outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
             correctionsByRequestId.clear();
@@ -192,9 +192,5 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         });
         store.add(batch);
         changes.recordChange(batch.logIndex(), intervals);
-    }
-
-    private static ReadingsEntry parseEntry(byte[] bytes) {
-        return parseMessage(ReadingsEntry.parser(), bytes, "A readings log entry");
     }
 }

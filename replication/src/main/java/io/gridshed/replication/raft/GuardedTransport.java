@@ -92,13 +92,13 @@ final class GuardedTransport implements ServerFactory {
             case "requestVote" -> receiveVoteRequest(server, (RequestVoteRequestProto) arguments[0]);
             case "appendEntriesAsync" -> receiveEntries(server, (AppendEntriesRequestProto) arguments[0]);
             case "installSnapshot" -> receiveSnapshotChunk(server, (InstallSnapshotRequestProto) arguments[0]);
-            default -> invoke(server, method, arguments);
+            default -> invokeMethod(server, method, arguments);
         });
         RaftServerRpc rpc = grpcFactory.newRaftServerRpc(inbound);
         return Reflection.newProxy(GuardedServerRpc.class, (_, method, arguments) -> switch (method.getName()) {
             case "requestVote" -> sendVoteRequest(rpc, (RequestVoteRequestProto) arguments[0]);
             case "getUnguarded" -> rpc;
-            default -> invoke(rpc, method, arguments);
+            default -> invokeMethod(rpc, method, arguments);
         });
     }
 
@@ -235,7 +235,7 @@ final class GuardedTransport implements ServerFactory {
         }
     }
 
-    private static @Nullable Object invoke(Object target, Method method, Object[] arguments) throws Throwable {
+    private static @Nullable Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {

@@ -138,7 +138,7 @@ final class LocalReplica {
     }
 
     /** Appends an enveloped entry if this replica leads. Returns a future of true if it certainly did not. */
-    CompletableFuture<Boolean> propose(byte[] entry) {
+    CompletableFuture<Boolean> proposeEntry(byte[] entry) {
         if (!getInfo().isLeaderReady()
                 || Envelope.decode(ByteBuffer.wrap(entry)).term() != getInfo().getCurrentTerm()) {
             return CompletableFuture.completedFuture(true);

@@ -92,7 +92,7 @@ final class PeerClient implements AutoCloseable {
     }
 
     /** Returns a future of true if {@code leader} certainly did not append {@code entry}. */
-    CompletableFuture<Boolean> propose(LogPeer leader, byte[] entry, Duration timeout) {
+    CompletableFuture<Boolean> proposeEntry(LogPeer leader, byte[] entry, Duration timeout) {
         // A failed call cannot be repeated in the same term, so it waits for a connection instead of failing.
         return callPeer(
                         leader,

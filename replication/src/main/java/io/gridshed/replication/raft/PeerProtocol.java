@@ -76,8 +76,9 @@ final class PeerProtocol {
                         ServerCalls.asyncBidiStreamingCall(replies -> new StatusResponder(replica, replies)))
                 .addMethod(
                         proposeMethod,
-                        createHandler(entry ->
-                                replica.get().propose(entry).thenApply(isRefused -> isRefused ? new byte[1] : EMPTY)))
+                        createHandler(entry -> replica.get()
+                                .proposeEntry(entry)
+                                .thenApply(isRefused -> isRefused ? new byte[1] : EMPTY)))
                 .addMethod(
                         changeMembersMethod,
                         createHandler(request -> replica.get()

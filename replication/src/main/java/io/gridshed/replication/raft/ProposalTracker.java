@@ -110,7 +110,7 @@ final class ProposalTracker {
     }
 
     /** Reports an applied entry, which may be another replica's. */
-    void complete(Envelope envelope, AppliedEntry entry) {
+    void completeProposal(Envelope envelope, AppliedEntry entry) {
         if (envelope.proposerId() == proposerId) {
             Proposal proposal = removeProposal(envelope.sequence());
             if (proposal != null) {

@@ -53,7 +53,7 @@ final class QuorumBarrier {
         this.executor = executor;
     }
 
-    synchronized CompletableFuture<Long> await() {
+    synchronized CompletableFuture<Long> awaitBarrier() {
         CompletableFuture<Long> round = nextRound;
         if (round == null) {
             round = new CompletableFuture<Long>().orTimeout(getTimeout().toMillis(), TimeUnit.MILLISECONDS);

@@ -232,7 +232,7 @@ public final class RaftLog implements ReplicatedLog {
         return isStopped.get()
                 ? CompletableFuture.failedFuture(
                         new LogUnavailableException("Log " + options.groupName() + " is closed"))
-                : barrier.await();
+                : barrier.awaitBarrier();
     }
 
     @Override
@@ -365,8 +365,8 @@ public final class RaftLog implements ReplicatedLog {
                 .ifPresent(leader -> proposals.sendQueued(
                         term,
                         leader.nodeId().equals(options.nodeId())
-                                ? replica::propose
-                                : entry -> peers.propose(
+                                ? replica::proposeEntry
+                                : entry -> peers.proposeEntry(
                                         leader, entry, options.tuning().appendTimeout())));
     }
 
@@ -390,8 +390,8 @@ public final class RaftLog implements ReplicatedLog {
         if (term != ledTerm) {
             ledTerm = term;
             // Another node may have led in between, so listeners see the end of every term.
-            leadership.update(false);
-            leadership.update(term != NOT_LEADING);
+            leadership.setLeader(false);
+            leadership.setLeader(term != NOT_LEADING);
         }
     }
 

@@ -102,7 +102,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             }
             recordAppliedEntry(TermIndex.valueOf(entry));
             if (isValid) {
-                proposals.complete(envelope, new AppliedEntry(entry.getIndex(), result));
+                proposals.completeProposal(envelope, new AppliedEntry(entry.getIndex(), result));
             }
             startSnapshotIfDue();
             return CompletableFuture.completedFuture(Message.EMPTY);

@@ -26,7 +26,7 @@ class ProposalTrackerTest {
 
         tracker.advanceAppliedTerm(2);
         sendProposal(2, CompletableFuture.completedFuture(false));
-        tracker.complete(attempts.getLast(), new AppliedEntry(7, new byte[0]));
+        tracker.completeProposal(attempts.getLast(), new AppliedEntry(7, new byte[0]));
 
         assertThat(attempts).extracting(Envelope::term).containsExactly(1L, 2L);
         assertThat(result.join().index()).isEqualTo(7);

@@ -97,7 +97,7 @@ final class Consensus {
         }
     }
 
-    /** Gives up leadership, and lets another replica time out first. */
+    /** Steps down as leader, and lets another replica time out first. */
     void stepDown() {
         if (isLeader()) {
             setLeader(null);

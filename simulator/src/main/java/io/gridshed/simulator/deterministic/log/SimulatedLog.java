@@ -292,7 +292,7 @@ public final class SimulatedLog implements ReplicatedLog {
         boolean isLeader = consensus.isLeader() && readiness.isDone() && applied.getTerm() == disk.term;
         if (isLeader != isLeadershipReported) {
             isLeadershipReported = isLeader;
-            process.startThread(() -> leadership.update(isLeadershipReported));
+            process.startThread(() -> leadership.setLeader(isLeadershipReported));
         }
     }
 
