@@ -42,5 +42,5 @@ These runs are here because they failed, or nearly did, and each failure changed
 | `97b50a6` | The 32-core machine, beside two other million-device runs | Reach p95 98 s, and only 91% confirmed at 60 s; cancel 0.79 s, verified +0.3%, 0 violations |
 
 Two faults showed only under starvation: retransmissions multiplied the load that caused them, and the controller wound up while
-commands were delayed. Both were fixed afterwards. The lesson for measuring is that a figure taken on a shared
+commands were delayed. Both were fixed afterwards; on `f569df0` and the 32-core machine, beside a test run, reach p95 was 1.7 s. The lesson for measuring is that a figure taken on a shared
 machine says more about the machine than about the commit.

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,18 @@ import picocli.CommandLine.Spec;
 /** The {@code demo} command. */
 @Command(name = "demo", description = "Start a local cluster and a fleet, run one event, verify it, and stop.")
 public final class DemoCommand implements Callable<Integer> {
+    /** On 2 cores, 15 JVMs need minutes to start and leave too little CPU for the devices. */
+    private static final int MIN_REPLICATED_CORE_COUNT = 6;
+
+    private static final int SMALL_DEVICE_COUNT = 20_000;
+
     @Spec
     private CommandSpec command;
 
-    @Option(names = "--device-count", paramLabel = "N", description = "The size of the fleet (default: 40000).")
+    @Option(
+            names = "--device-count",
+            paramLabel = "N",
+            description = "The size of the fleet (default: 40000, or 20000 on fewer than 6 cores).")
     private @Nullable Integer deviceCount;
 
     @Option(names = "--keep", description = "Leave the cluster and the fleet running afterwards, until Ctrl-C.")
@@ -46,8 +55,7 @@ public final class DemoCommand implements Callable<Integer> {
         PrintWriter output = command.commandLine().getOut();
         ObjectNode document = Mappers.YAML.readValue(
                 Resources.toByteArray(Resources.getResource(DemoCommand.class, "demo.yaml")), ObjectNode.class);
-        ScenarioFiles.Resolved resolved =
-                ScenarioFiles.resolveScenario(document, new ScenarioFiles.Overrides(null, deviceCount, Map.of()));
+        ScenarioFiles.Resolved resolved = ScenarioFiles.resolveScenario(document, chooseSize(output));
         Path outputDirectory = Files.createTempDirectory("gridshed-demo-");
         // Either a failure keeps the directory, or the exit deletes it, whichever comes first.
         var isDirectoryClaimed = new AtomicBoolean();
@@ -65,6 +73,20 @@ public final class DemoCommand implements Callable<Integer> {
                 output.println("The history and the servers' logs are in " + outputDirectory);
             }
         }
+    }
+
+    private ScenarioFiles.Overrides chooseSize(PrintWriter output) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (coreCount >= MIN_REPLICATED_CORE_COUNT) {
+            return new ScenarioFiles.Overrides(null, deviceCount, Map.of());
+        }
+        output.printf(
+                "With %d cores the demo runs one node per site. It needs %d cores for three.%n",
+                coreCount, MIN_REPLICATED_CORE_COUNT);
+        return new ScenarioFiles.Overrides(
+                null,
+                Objects.requireNonNullElse(deviceCount, SMALL_DEVICE_COUNT),
+                Map.of("cluster.nodes_per_region", "1", "cluster.center_nodes", "1"));
     }
 
     private int runDemo(ScenarioFiles.Resolved resolved, Path outputDirectory, PrintWriter output)
