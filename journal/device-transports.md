@@ -16,7 +16,7 @@ One run each on 8-core virtual machines: `mqtt-storm.yaml` (54,000 devices, thre
 | CPU per confirmed command, warm | 68 µs | 22 µs |
 | CPU of the three nodes in the 50 s of the storm, less that in 50 idle seconds | 122 - 46 = 75 s | 70 - 37 = 33 s |
 | The same per returning device, with its 576 readings and a share of one event | 2.6 ms | 1.2 ms |
-| Time to connect 54,000 devices to cold nodes | about 2.5 minutes | under 1 minute |
+| Time to connect 54,000 devices to cold nodes | about 2.5 minutes | under 80 s |
 | Resident memory of a node with 18,000 devices | 809 MB | 601 MB |
 | Live heap of a region's nodes together, per device, at 15,000 (mostly fixed cost) | 13.0 kB | 9.2 kB |
 | Nodes for 5M devices at 20,000 open files | about 280 | 12, measured |
