@@ -39,8 +39,9 @@ public final class CenterNode implements AutoCloseable {
     private CenterNode() {}
 
     /** Starts the node on its Raft log. Returns once it listens, which may be before it has caught up. */
-    public static CenterNode start(NodeContext context) throws IOException {
-        return start(context, stateMachine -> RaftLog.start(context.getLogOptions(LogKind.CENTER), stateMachine));
+    public static CenterNode startNode(NodeContext context) throws IOException {
+        return startNode(
+                context, stateMachine -> RaftLog.startLog(context.getLogOptions(LogKind.CENTER), stateMachine));
     }
 
     /** Starts the log that drives a state machine. */
@@ -49,7 +50,7 @@ public final class CenterNode implements AutoCloseable {
         ReplicatedLog startLog(StateMachine stateMachine) throws IOException;
     }
 
-    public static CenterNode start(NodeContext context, LogStarter logStarter) throws IOException {
+    public static CenterNode startNode(NodeContext context, LogStarter logStarter) throws IOException {
         var node = new CenterNode();
         try {
             node.startParts(context, logStarter);
@@ -73,31 +74,34 @@ public final class CenterNode implements AutoCloseable {
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
         var clock = new CenterClock(context.timeSource(), links::listContacts);
-        var replica =
-                CenterReplica.create(stateMachine, log, clock, context.config().getRegionNames());
-        closer.register(Reconciler.start(replica, links, settings.rebalanceInterval())::close);
-        var services = CenterServices.create(context, settings, replica, links);
+        var replica = CenterReplica.createReplica(
+                stateMachine, log, clock, context.config().getRegionNames());
+        closer.register(Reconciler.startReconciler(replica, links, settings.rebalanceInterval())::close);
+        var services = CenterServices.createServices(context, settings, replica, links);
         Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.warmUpEventPath(context, links));
         closer.register(warmUp::interrupt);
         registerMetrics(context, services.regions());
-        CenterResults results = CenterResults.start(
+        CenterResults results = CenterResults.startResults(
                 context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordAction);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
         routes.addAll(results.getRoutes());
-        OpenAdr openAdr = OpenAdr.start(context, settings, replica, links, services.tokens(), results::getVersions);
+        OpenAdr openAdr =
+                OpenAdr.startOpenAdr(context, settings, replica, links, services.tokens(), results::getVersions);
         closer.register(openAdr::close);
         routes.addAll(openAdr.getRoutes());
         routes.addAll(new CenterReadings(
-                        context, () -> replica.readCurrent(CenterState::getDirectory), services.audit()::recordAction)
+                        context,
+                        () -> replica.readCurrentState(CenterState::getDirectory),
+                        services.audit()::recordAction)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
         routes.addAll(new LogRoutes(context, logs, services.audit()::recordAction).createRoutes());
         closer.register(
                 OfflineActions.startRecorder(context.dataDirectory(), services.audit()::recordAction)::interrupt);
         NodeMetrics.registerMetrics(context, logs);
-        closer.register(HttpServer.start(context, logs, services.tokens()::isTokenRevoked, routes)::close);
+        closer.register(HttpServer.startServer(context, logs, services.tokens()::isTokenRevoked, routes)::close);
     }
 
     private static void registerMetrics(NodeContext context, RegionService regions) {

@@ -11,7 +11,7 @@ import java.util.Optional;
 record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     @Override
     public byte[] appendEntry(byte[] entry) {
-        return replica.append(CenterEntry.newBuilder().setExtension(ByteString.copyFrom(entry)));
+        return replica.appendEntry(CenterEntry.newBuilder().setExtension(ByteString.copyFrom(entry)));
     }
 
     @Override
@@ -26,7 +26,7 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
 
     @Override
     public Optional<List<String>> findRegions(String eventId) {
-        return replica.read(state -> state.getEvents().findEvent(eventId))
+        return replica.readState(state -> state.getEvents().findEvent(eventId))
                 .map(event -> event.getSharesMap().keySet().stream().sorted().toList());
     }
 }

@@ -48,12 +48,12 @@ final class WarmUp {
 
     private static EventService createPrivateService(NodeContext context, RegionLinks links) {
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
-        var replica = CenterReplica.create(
+        var replica = CenterReplica.createReplica(
                 stateMachine,
                 new InMemoryLog(stateMachine),
                 context.timeSource(),
                 context.config().getRegionNames());
-        return CenterServices.create(
+        return CenterServices.createServices(
                         context, CenterSettings.DEFAULT.withDeliveryTimeout(Duration.ofMillis(1)), replica, links)
                 .events();
     }

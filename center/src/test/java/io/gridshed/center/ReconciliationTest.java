@@ -61,13 +61,15 @@ class ReconciliationTest {
 
     @BeforeEach
     void startCenter(@TempDir Path dataDirectory) throws IOException {
-        ClusterDirectory directory = ClusterDirectory.at(dataDirectory);
+        ClusterDirectory directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig config =
                 new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
         ClusterInitializer.initializeCluster(directory, config);
-        closer.register(RpcServer.start(config.getNode("north-1"), directory.getSecrets(), List.of(north))::close);
-        closer.register(RpcServer.start(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
-        context = NodeContext.open(directory, "center-1");
+        closer.register(
+                RpcServer.startServer(config.getNode("north-1"), directory.getSecrets(), List.of(north))::close);
+        closer.register(
+                RpcServer.startServer(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
+        context = NodeContext.openContext(directory, "center-1");
         closer.register(context::close);
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
         startLeader(stateMachine, new InMemoryLog(stateMachine));
@@ -119,8 +121,8 @@ class ReconciliationTest {
     @Test
     void refusesAnEventForACutOffRegionAlsoWhenItIsReplayed() {
         south.isReachable = false;
-        EventRequest request =
-                EventRequest.of("E2", Scope.ofRegion("south"), 1, Instant.now().plusSeconds(3600));
+        EventRequest request = EventRequest.createRequest(
+                "E2", Scope.ofRegion("south"), 1, Instant.now().plusSeconds(3600));
 
         assertThatThrownBy(() -> shortTimeoutServices.events().createEvent(createCaller("key"), request))
                 .hasMessageContaining("regions=[south] are cut off");
@@ -186,18 +188,19 @@ class ReconciliationTest {
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
-        var replica = CenterReplica.create(
+        var replica = CenterReplica.createReplica(
                 stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, LONG_TIMEOUT);
-        reconciler = Reconciler.start(replica, links, Duration.ofMillis(50));
+        reconciler = Reconciler.startReconciler(replica, links, Duration.ofMillis(50));
         closer.register(reconciler::close);
-        services = CenterServices.create(context, createSettings(LONG_TIMEOUT), replica, links);
-        shortTimeoutServices = CenterServices.create(
+        services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
+        shortTimeoutServices = CenterServices.createServices(
                 context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
     }
 
     private void createEvent() {
-        EventRequest request = EventRequest.of("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
+        EventRequest request =
+                EventRequest.createRequest("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
         assertThat(services.events()
                         .createEvent(createCaller("create"), request)
                         .effectiveRegions())

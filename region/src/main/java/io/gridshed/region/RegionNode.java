@@ -30,7 +30,7 @@ public final class RegionNode implements AutoCloseable {
     private RegionNode() {}
 
     /** Returns once the node listens, which may be before it has caught up. */
-    public static RegionNode start(NodeContext context) throws IOException {
+    public static RegionNode startNode(NodeContext context) throws IOException {
         var node = new RegionNode();
         try {
             node.startSubsystems(context);
@@ -48,15 +48,15 @@ public final class RegionNode implements AutoCloseable {
 
     private void startSubsystems(NodeContext context) throws IOException {
         var observations = new DeviceObservations();
-        RegionControl control = RegionControl.start(context, observations);
+        RegionControl control = RegionControl.startControl(context, observations);
         closer.register(control::close);
-        ResultStore resultStore = ResultStore.open(context);
-        RegionReadings readings = RegionReadings.start(context, control, resultStore, resultStore);
+        ResultStore resultStore = ResultStore.openStore(context);
+        RegionReadings readings = RegionReadings.startReadings(context, control, resultStore, resultStore);
         closer.register(readings::close);
-        RegionResults results =
-                RegionResults.start(context, control, readings.getSource(), readings.getResultsLog(), resultStore);
+        RegionResults results = RegionResults.startResults(
+                context, control, readings.getSource(), readings.getResultsLog(), resultStore);
         closer.register(results::close);
-        RoundScheduler scheduler = RoundScheduler.start(context, control, observations);
+        RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
         closer.register(scheduler::close);
         Gateway gateway = Gateway.start(context, control, observations, readings.getSink());
         closer.register(gateway::close);
@@ -66,7 +66,7 @@ public final class RegionNode implements AutoCloseable {
         services.add(results.getService());
         services.add(readings.getService());
         services.add(readings.getForwardingService());
-        closer.register(RpcServer.start(context.node(), context.secrets(), services)::close);
+        closer.register(RpcServer.startServer(context.node(), context.secrets(), services)::close);
 
         List<Route> routes = new ArrayList<>(results.getRoutes());
         routes.addAll(control.createRoutes());
@@ -78,6 +78,6 @@ public final class RegionNode implements AutoCloseable {
         routes.addAll(new LogRoutes(context, logs, control.getAuditRecorder()).createRoutes());
         closer.register(OfflineActions.startRecorder(context.dataDirectory(), control.getAuditRecorder())::interrupt);
         NodeMetrics.registerMetrics(context, logs);
-        closer.register(HttpServer.start(context, logs, control::isTokenRevoked, routes)::close);
+        closer.register(HttpServer.startServer(context, logs, control::isTokenRevoked, routes)::close);
     }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A single-node log without durability, for tests and simulation. It applies each entry on the calling thread before
- * {@link #append} returns, and starts as the leader.
+ * {@link #appendEntry} returns, and starts as the leader.
  */
 public final class InMemoryLog implements ReplicatedLog {
     private static final String NODE_ID = "in-memory";
@@ -23,13 +23,13 @@ public final class InMemoryLog implements ReplicatedLog {
     }
 
     @Override
-    public synchronized CompletableFuture<AppliedEntry> append(byte[] entry) {
+    public synchronized CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
         if (!isAvailable) {
             return failAsUnavailable();
         }
         long index = ++appliedIndex;
-        return CompletableFuture.completedFuture(new AppliedEntry(index, stateMachine.apply(index, entry)));
+        return CompletableFuture.completedFuture(new AppliedEntry(index, stateMachine.applyEntry(index, entry)));
     }
 
     @Override

@@ -4,7 +4,7 @@ package io.gridshed.replication;
  * Tells a node when to run leader-only work, such as scheduling rounds.
  *
  * <p>Leadership is a hint and never a fence: two nodes can both believe that they lead. Safety must come from checks
- * in {@link StateMachine#apply} and from {@link ReplicatedLog#readBarrier}.
+ * in {@link StateMachine#applyEntry} and from {@link ReplicatedLog#readBarrier}.
  */
 @FunctionalInterface
 public interface LeadershipListener {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * stage for anything slow.
  */
 public interface ReplicatedLog extends AutoCloseable {
-    /** The largest entry that {@link #append} accepts. */
+    /** The largest entry that {@link #appendEntry} accepts. */
     int MAX_ENTRY_BYTES = 3 << 20;
 
     /**
@@ -25,7 +25,7 @@ public interface ReplicatedLog extends AutoCloseable {
      *     {@link OutcomeUnknownException} if it may have been or may yet be.
      * @throws IllegalArgumentException if {@code entry} is longer than {@link #MAX_ENTRY_BYTES}
      */
-    CompletableFuture<AppliedEntry> append(byte[] entry);
+    CompletableFuture<AppliedEntry> appendEntry(byte[] entry);
 
     /**
      * Waits until this node has applied every entry that was committed before this call. Concurrent calls share one

@@ -12,10 +12,10 @@ import java.nio.file.Path;
  */
 public interface StateMachine {
     /**
-     * Applies one committed entry and returns the result for the caller of {@link ReplicatedLog#append}. Indexes are
-     * positive and increase, with gaps. The state machine may keep {@code entry} but must not modify it.
+     * Applies one committed entry and returns the result for the caller of {@link ReplicatedLog#appendEntry}.
+     * Indexes are positive and increase, with gaps. The state machine may keep {@code entry} but must not modify it.
      */
-    byte[] apply(long index, byte[] entry);
+    byte[] applyEntry(long index, byte[] entry);
 
     /** Captures the current state quickly, without I/O that grows with the state. */
     Snapshot captureSnapshot();

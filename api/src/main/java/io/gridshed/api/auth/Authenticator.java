@@ -19,7 +19,7 @@ public final class Authenticator {
     }
 
     /** Returns the principal of {@code token}, or nothing if it is not authentic, has expired or was revoked. */
-    public Optional<Principal> authenticate(String token) {
+    public Optional<Principal> authenticateToken(String token) {
         return authority
                 .verifyToken(token)
                 .filter(principal -> !isTokenRevoked.test(principal.tokenId()) && !hasExpired(principal));

@@ -11,7 +11,7 @@ public enum Role {
     /** Also changes the registry, removes exemptions, exports device keys and manages tokens. */
     ADMINISTRATOR;
 
-    public boolean includes(Role other) {
+    public boolean includesRole(Role other) {
         return compareTo(other) >= 0;
     }
 

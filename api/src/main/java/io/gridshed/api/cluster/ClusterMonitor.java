@@ -30,7 +30,7 @@ public final class ClusterMonitor implements AutoCloseable {
     public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
         this.config = config;
         for (NodeConfig node : config.nodes()) {
-            clients.put(node.id(), OperatorClient.connect(directory, List.of(node), Duration.ZERO));
+            clients.put(node.id(), OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO));
         }
     }
 

@@ -42,8 +42,8 @@ public final class NodeProcesses {
      * @param isSupervised whether the node exits when this process does, however it ends
      */
     public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
-        Files.createDirectories(directory.resolve("logs"));
-        Files.createDirectories(directory.resolve("run"));
+        Files.createDirectories(directory.resolvePath("logs"));
+        Files.createDirectories(directory.resolvePath("run"));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(prepareJavaOptions(nodeId));
@@ -102,7 +102,7 @@ public final class NodeProcesses {
     }
 
     public Path getLogFile(String nodeId) {
-        return directory.resolve("logs").resolve(nodeId + ".log");
+        return directory.resolvePath("logs").resolve(nodeId + ".log");
     }
 
     private List<ProcessHandle> findProcesses(Collection<String> nodeIds) {
@@ -114,12 +114,12 @@ public final class NodeProcesses {
     }
 
     private Path getProcessIdFile(String nodeId) {
-        return directory.resolve("run").resolve(nodeId + ".pid");
+        return directory.resolvePath("run").resolve(nodeId + ".pid");
     }
 
     private List<String> prepareJavaOptions(String nodeId) throws IOException {
         List<String> options = new ArrayList<>(NodeJavaOptions.createForThisMachine(nodeCount)
-                .prepareOptions(directory.resolve("run").resolve(nodeId + ".directives.json")));
+                .prepareOptions(directory.resolvePath("run").resolve(nodeId + ".directives.json")));
         String userOptions = System.getenv().getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", "");
         options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(userOptions));
         return options;

@@ -13,7 +13,7 @@ public record ClusterDirectory(Path configFile) {
         configFile = configFile.toAbsolutePath().normalize();
     }
 
-    public static ClusterDirectory at(Path dataDirectory) {
+    public static ClusterDirectory locateCluster(Path dataDirectory) {
         return new ClusterDirectory(dataDirectory.resolve("cluster.yaml"));
     }
 
@@ -30,12 +30,12 @@ public record ClusterDirectory(Path configFile) {
     }
 
     public ClusterSecrets getSecrets() {
-        return new ClusterSecrets(resolve("secrets"));
+        return new ClusterSecrets(resolvePath("secrets"));
     }
 
     /** Returns the directory that holds all durable state of a node. */
     public Path getNodeDirectory(String nodeId) {
-        return resolve("nodes").resolve(nodeId);
+        return resolvePath("nodes").resolve(nodeId);
     }
 
     /** Creates {@code directory} and its missing parents, accessible to their owner alone. */
@@ -44,7 +44,7 @@ public record ClusterDirectory(Path configFile) {
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
-    public Path resolve(String name) {
+    public Path resolvePath(String name) {
         return configFile.resolveSibling(name);
     }
 }

@@ -46,7 +46,7 @@ public final class ConsoleFiles {
     }
 
     private static Route createRoute(String path, String mediaType, Function<Request, String> getFilePath) {
-        return Route.define("GET", path, null, "Read a file of the console")
+        return Route.defineRoute("GET", path, null, "Read a file of the console")
                 .respondWithStream(mediaType, (request, output) -> copyFile(getFilePath.apply(request), output));
     }
 

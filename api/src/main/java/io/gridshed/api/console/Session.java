@@ -21,7 +21,8 @@ public record Session(
     public record Region(String region, ZoneId timeZone, List<String> urls) {}
 
     public static Route createRoute(NodeContext context) {
-        return Route.define("GET", "/v1/session", Role.VIEWER, "Read the caller's identity and the sites' addresses")
+        return Route.defineRoute(
+                        "GET", "/v1/session", Role.VIEWER, "Read the caller's identity and the sites' addresses")
                 .respondWithJson(Session.class, request -> describeSession(context, request.getPrincipal()));
     }
 

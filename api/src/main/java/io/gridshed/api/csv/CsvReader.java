@@ -74,15 +74,15 @@ public final class CsvReader implements Closeable {
     }
 
     /** Opens {@code file} and reads its header. */
-    public static CsvReader open(Path file, List<String> requiredColumns) throws IOException {
+    public static CsvReader openReader(Path file, List<String> requiredColumns) throws IOException {
         if (!Files.isReadable(file) || Files.isDirectory(file)) {
             throw new InvalidInputException(file + ": the file does not exist or is not readable");
         }
-        return open(Files.newInputStream(file), file.toString(), requiredColumns);
+        return openReader(Files.newInputStream(file), file.toString(), requiredColumns);
     }
 
     /** Reads the header of {@code input}, which the reader then owns. Messages call it {@code sourceName}. */
-    public static CsvReader open(InputStream input, String sourceName, List<String> requiredColumns)
+    public static CsvReader openReader(InputStream input, String sourceName, List<String> requiredColumns)
             throws IOException {
         var lines = new BufferedReader(
                 new InputStreamReader(new BoundedLineStream(input, sourceName), StandardCharsets.UTF_8), 1 << 16);
@@ -265,7 +265,7 @@ public final class CsvReader implements Closeable {
                 instantCache.clear();
             }
             try {
-                return instantCache.computeIfAbsent(text, _ -> Timestamps.parse(text, zone));
+                return instantCache.computeIfAbsent(text, _ -> Timestamps.parseTimestamp(text, zone));
             } catch (IllegalArgumentException e) {
                 throw createError(String.valueOf(e.getMessage()));
             }

@@ -31,7 +31,7 @@ public final class Timestamps {
      * @param zone the time zone of a value without an offset, or null to require an offset
      * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
      */
-    public static Instant parse(String text, @Nullable ZoneId zone) {
+    public static Instant parseTimestamp(String text, @Nullable ZoneId zone) {
         TemporalAccessor parsed = parseFields(text);
         LocalDateTime local = LocalDateTime.from(parsed);
         ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());

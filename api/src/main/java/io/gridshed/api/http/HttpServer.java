@@ -82,7 +82,7 @@ public final class HttpServer implements AutoCloseable {
      * @param logs the node's replicated logs by name; the node is ready when they all are
      * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
      */
-    public static HttpServer start(
+    public static HttpServer startServer(
             NodeContext context,
             Map<String, ReplicatedLog> logs,
             Predicate<String> isTokenRevoked,
@@ -175,10 +175,10 @@ public final class HttpServer implements AutoCloseable {
             throw ProblemType.UNAUTHENTICATED.createException("Send the header 'Authorization: Bearer TOKEN'");
         }
         Principal principal = authenticator
-                .authenticate(header.substring(BEARER_PREFIX.length()).strip())
+                .authenticateToken(header.substring(BEARER_PREFIX.length()).strip())
                 .orElseThrow(() -> ProblemType.UNAUTHENTICATED.createException(
                         "The token was not issued by this cluster, has expired or was revoked"));
-        if (!principal.role().includes(requiredRole)) {
+        if (!principal.role().includesRole(requiredRole)) {
             throw ProblemType.FORBIDDEN.createException("%s %s requires role=%s, but principal=%s has role=%s"
                     .formatted(route.method(), route.path(), requiredRole, principal.name(), principal.role()));
         }

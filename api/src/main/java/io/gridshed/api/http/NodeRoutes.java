@@ -20,19 +20,22 @@ public final class NodeRoutes {
 
     static List<Route> addTo(List<Route> otherRoutes, NodeContext context, Map<String, ReplicatedLog> logs) {
         List<Route> routes = new ArrayList<>(otherRoutes);
-        routes.add(Route.define("GET", "/health/live", null, "Check that the process answers")
+        routes.add(Route.defineRoute("GET", "/health/live", null, "Check that the process answers")
                 .respondWithJson(Health.class, _ -> new Health("live")));
-        routes.add(Route.define("GET", "/health/ready", null, "Check that the node has caught up and knows a leader")
-                .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
-        routes.add(Route.define("GET", "/v1/node", Role.VIEWER, "Read the node's identity and the state of its logs")
-                .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
+        routes.add(
+                Route.defineRoute("GET", "/health/ready", null, "Check that the node has caught up and knows a leader")
+                        .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
+        routes.add(
+                Route.defineRoute("GET", "/v1/node", Role.VIEWER, "Read the node's identity and the state of its logs")
+                        .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
         routes.add(Session.createRoute(context));
-        routes.add(Route.define("GET", "/metrics", Role.VIEWER, "Read the node's Prometheus metrics")
+        routes.add(Route.defineRoute("GET", "/metrics", Role.VIEWER, "Read the node's Prometheus metrics")
                 .respondWithStream(
                         "text/plain; version=0.0.4",
                         (_, output) -> context.metrics().scrape(output)));
-        routes.add(Route.define("GET", "/v1/openapi.json", null, "Read the OpenAPI description of this node's routes")
-                .respondWithJson(JsonNode.class, _ -> OpenApi.describeRoutes(routes)));
+        routes.add(
+                Route.defineRoute("GET", "/v1/openapi.json", null, "Read the OpenAPI description of this node's routes")
+                        .respondWithJson(JsonNode.class, _ -> OpenApi.describeRoutes(routes)));
         return routes;
     }
 

@@ -18,7 +18,7 @@ public record Page<T>(List<T> items, @Nullable String nextCursor) {
     }
 
     /** Returns the first {@code limit} of {@code elements}. The cursor of the next page is that of the last item. */
-    public static <E, T> Page<T> collect(
+    public static <E, T> Page<T> collectPage(
             Stream<E> elements, int limit, Function<E, String> getCursor, Function<E, T> toItem) {
         List<E> head = elements.limit(limit + 1L).toList();
         return new Page<>(

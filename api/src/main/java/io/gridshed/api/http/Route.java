@@ -68,7 +68,7 @@ public record Route(
                 newHandler);
     }
 
-    public static Builder define(String method, String path, @Nullable Role requiredRole, String summary) {
+    public static Builder defineRoute(String method, String path, @Nullable Role requiredRole, String summary) {
         return new Builder(method, path, requiredRole, summary);
     }
 

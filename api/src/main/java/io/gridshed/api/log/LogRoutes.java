@@ -40,12 +40,12 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, Au
     public List<Route> createRoutes() {
         return List.of(
                 new SnapshotArchives(context, logs).createRoute(),
-                Route.define("GET", MEMBERS_PATH, Role.VIEWER, "List the members of the site's logs")
+                Route.defineRoute("GET", MEMBERS_PATH, Role.VIEWER, "List the members of the site's logs")
                         .respondWithJson(Members.class, _ -> getMembers()),
-                Route.define("PUT", MEMBERS_PATH, Role.ADMINISTRATOR, "Replace the members of the site's logs")
+                Route.defineRoute("PUT", MEMBERS_PATH, Role.ADMINISTRATOR, "Replace the members of the site's logs")
                         .acceptJson(MembersRequest.class)
                         .respondWithJson(Members.class, this::setMembers),
-                Route.define("POST", LEADERSHIP_TRANSFER_PATH, Role.ADMINISTRATOR, "Make this node lead no log")
+                Route.defineRoute("POST", LEADERSHIP_TRANSFER_PATH, Role.ADMINISTRATOR, "Make this node lead no log")
                         .respondWithJson(Members.class, this::transferLeadership));
     }
 

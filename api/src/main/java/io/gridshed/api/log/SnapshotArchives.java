@@ -60,7 +60,7 @@ public final class SnapshotArchives {
     }
 
     Route createRoute() {
-        return Route.define("GET", PATH, Role.ADMINISTRATOR, "Read a current snapshot of one log, for a backup")
+        return Route.defineRoute("GET", PATH, Role.ADMINISTRATOR, "Read a current snapshot of one log, for a backup")
                 .respondWithStream("application/zip", this::sendArchive);
     }
 

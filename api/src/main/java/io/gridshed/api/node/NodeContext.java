@@ -29,7 +29,7 @@ public record NodeContext(
         PrometheusMeterRegistry metrics)
         implements AutoCloseable {
 
-    public static NodeContext open(ClusterDirectory directory, String nodeId) {
+    public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
         ClusterConfig config = directory.readConfig();
         NodeConfig node = config.getNode(nodeId);
         ClusterSecrets secrets = directory.getSecrets();

@@ -41,7 +41,7 @@ public record ApiRequest(
     private static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
 
     /** Creates a request without a body. Each {@code {name}} in {@code path} is replaced by the next parameter. */
-    public static ApiRequest of(String method, String path, Object... pathParameters) {
+    public static ApiRequest createRequest(String method, String path, Object... pathParameters) {
         String target = path;
         for (Object parameter : pathParameters) {
             String segment = UrlEscapers.urlFormParameterEscaper()

@@ -51,7 +51,7 @@ public record EventRequest(
     }
 
     /** Returns a request that starts now, with default options. */
-    public static EventRequest of(String eventId, Scope scope, double targetMw, Instant end) {
+    public static EventRequest createRequest(String eventId, Scope scope, double targetMw, Instant end) {
         return new EventRequest(eventId, null, scope, targetMw, null, end, null, null, null, null, null);
     }
 }

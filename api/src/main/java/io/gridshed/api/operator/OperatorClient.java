@@ -54,12 +54,13 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     /** Connects to the nodes of {@code site} as the cluster's first administrator. */
-    public static OperatorClient connect(ClusterDirectory directory, String site) {
-        return connect(directory, directory.readConfig().getSiteNodes(site), DEFAULT_RETRY_TIMEOUT);
+    public static OperatorClient connectToSite(ClusterDirectory directory, String site) {
+        return connectToSite(directory, directory.readConfig().getSiteNodes(site), DEFAULT_RETRY_TIMEOUT);
     }
 
     /** Connects to {@code nodes} as the cluster's first administrator. */
-    public static OperatorClient connect(ClusterDirectory directory, List<NodeConfig> nodes, Duration retryTimeout) {
+    public static OperatorClient connectToSite(
+            ClusterDirectory directory, List<NodeConfig> nodes, Duration retryTimeout) {
         ClusterSecrets secrets = directory.getSecrets();
         return new OperatorClient(
                 nodes.stream().map(NodeConfig::getOperatorUri).toList(),
@@ -74,7 +75,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     /** Sends any request, and reads the JSON response. */
-    public <T> T send(ApiRequest request, Class<T> responseType) {
+    public <T> T sendRequest(ApiRequest request, Class<T> responseType) {
         return readJson(request, responseType);
     }
 
@@ -99,7 +100,7 @@ public final class OperatorClient implements AutoCloseable {
     /** Sends any change, and maps a refusal or the lack of an answer to an outcome. */
     public OperationResponse sendChange(String idempotencyKey, ApiRequest request) {
         try {
-            return send(request.withIdempotencyKey(idempotencyKey), OperationResponse.class);
+            return sendRequest(request.withIdempotencyKey(idempotencyKey), OperationResponse.class);
         } catch (ProblemException e) {
             return OperationResponse.fromProblem(idempotencyKey, e.getProblem()).orElseThrow(() -> e);
         }
@@ -108,8 +109,8 @@ public final class OperatorClient implements AutoCloseable {
     /** Returns whether a node answers that it is ready, within about 3 seconds per node and the retry timeout. */
     public boolean isReady() {
         try {
-            send(
-                    ApiRequest.of("GET", "/health/ready").withAttemptTimeout(Duration.ofSeconds(3)),
+            sendRequest(
+                    ApiRequest.createRequest("GET", "/health/ready").withAttemptTimeout(Duration.ofSeconds(3)),
                     NodeRoutes.Health.class);
             return true;
         } catch (ProblemException e) {
@@ -118,47 +119,55 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public NodeInfo getNode() {
-        return send(ApiRequest.of("GET", "/v1/node").withAttemptTimeout(Duration.ofSeconds(3)), NodeInfo.class);
+        return sendRequest(
+                ApiRequest.createRequest("GET", "/v1/node").withAttemptTimeout(Duration.ofSeconds(3)), NodeInfo.class);
     }
 
     public EventPreview previewEvent(EventRequest request) {
-        return send(ApiRequest.of("POST", "/v1/event-previews").withJson(request), EventPreview.class);
+        return sendRequest(
+                ApiRequest.createRequest("POST", "/v1/event-previews").withJson(request), EventPreview.class);
     }
 
     public OperationResponse createEvent(String idempotencyKey, EventRequest request) {
-        return sendChange(idempotencyKey, ApiRequest.of("POST", "/v1/events").withJson(request));
+        return sendChange(
+                idempotencyKey, ApiRequest.createRequest("POST", "/v1/events").withJson(request));
     }
 
     public OperationResponse amendEvent(String idempotencyKey, String eventId, AmendRequest request) {
         return sendChange(
-                idempotencyKey, ApiRequest.of("PATCH", "/v1/events/{}", eventId).withJson(request));
+                idempotencyKey,
+                ApiRequest.createRequest("PATCH", "/v1/events/{}", eventId).withJson(request));
     }
 
     public OperationResponse cancelEvent(String idempotencyKey, String eventId, CancelRequest request) {
         return sendChange(
                 idempotencyKey,
-                ApiRequest.of("POST", "/v1/events/{}/cancel", eventId).withJson(request));
+                ApiRequest.createRequest("POST", "/v1/events/{}/cancel", eventId)
+                        .withJson(request));
     }
 
     public OperationResponse cancelAllEvents(String idempotencyKey, CancelRequest request) {
         return sendChange(
-                idempotencyKey, ApiRequest.of("POST", "/v1/cancel-all").withJson(request));
+                idempotencyKey,
+                ApiRequest.createRequest("POST", "/v1/cancel-all").withJson(request));
     }
 
     public EventStatus getEventStatus(String eventId) {
-        return send(ApiRequest.of("GET", "/v1/events/{}", eventId), EventStatus.class);
+        return sendRequest(ApiRequest.createRequest("GET", "/v1/events/{}", eventId), EventStatus.class);
     }
 
     /** Lists events, newest first. */
     public Page<EventSummary> listEvents(PageRequest page) {
-        return getPage(ApiRequest.of("GET", "/v1/events"), EventSummary.class, page);
+        return getPage(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class, page);
     }
 
     /** Streams the devices that one round added and released. */
     public void readRoundDevices(String eventId, String region, int round, RoundDeviceConsumer consumer)
             throws IOException {
-        var request = ApiRequest.of("GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round);
-        try (var reader = CsvReader.open(openResponse(request), request.target(), List.of("device_id", "change"))) {
+        var request =
+                ApiRequest.createRequest("GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round);
+        try (var reader =
+                CsvReader.openReader(openResponse(request), request.target(), List.of("device_id", "change"))) {
             CsvReader.Column deviceId = reader.getColumn("device_id");
             CsvReader.Column change = reader.getColumn("change");
             while (reader.nextRow()) {
@@ -170,7 +179,7 @@ public final class OperatorClient implements AutoCloseable {
     /** Imports a device file, and returns the last report. {@code progressListener} gets the earlier ones. */
     public ImportReport importDevices(Path file, boolean isDryRun, Consumer<ImportReport> progressListener)
             throws IOException {
-        ApiRequest request = ApiRequest.of("POST", "/v1/devices")
+        ApiRequest request = ApiRequest.createRequest("POST", "/v1/devices")
                 .withQuery("file_name", file.getFileName())
                 .withQuery("dry_run", isDryRun)
                 .withFile(Route.CSV, file);
@@ -192,7 +201,7 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Writes the credentials file of {@code deviceIds}, or of every device if the list is empty. */
     public void exportCredentials(List<String> deviceIds, OutputStream output) throws IOException {
-        ApiRequest request = ApiRequest.of("POST", CREDENTIAL_EXPORTS_PATH)
+        ApiRequest request = ApiRequest.createRequest("POST", CREDENTIAL_EXPORTS_PATH)
                 .withJson(new CredentialsRequest(null, deviceIds.isEmpty() ? null : deviceIds));
         try (InputStream body = openResponse(request)) {
             body.transferTo(output);
@@ -202,35 +211,38 @@ public final class OperatorClient implements AutoCloseable {
     /** Adds an exemption or an opt-out. */
     public OperationResponse addExemption(String idempotencyKey, ExemptionRequest request) {
         return sendChange(
-                idempotencyKey, ApiRequest.of("POST", "/v1/exemptions").withJson(request));
+                idempotencyKey,
+                ApiRequest.createRequest("POST", "/v1/exemptions").withJson(request));
     }
 
     public OperationResponse removeExemption(String idempotencyKey, String exemptionId) {
-        return sendChange(idempotencyKey, ApiRequest.of("DELETE", "/v1/exemptions/{}", exemptionId));
+        return sendChange(idempotencyKey, ApiRequest.createRequest("DELETE", "/v1/exemptions/{}", exemptionId));
     }
 
     public OperationResponse moveDevices(String idempotencyKey, MoveRequest request) {
         return sendChange(
-                idempotencyKey, ApiRequest.of("POST", "/v1/device-moves").withJson(request));
+                idempotencyKey,
+                ApiRequest.createRequest("POST", "/v1/device-moves").withJson(request));
     }
 
     public DeviceDetails getDevice(String deviceId) {
-        return send(ApiRequest.of("GET", "/v1/devices/{}", deviceId), DeviceDetails.class);
+        return sendRequest(ApiRequest.createRequest("GET", "/v1/devices/{}", deviceId), DeviceDetails.class);
     }
 
     public OperationResponse putProgram(String idempotencyKey, String name, ProgramLimits limits) {
         return sendChange(
-                idempotencyKey, ApiRequest.of("PUT", "/v1/programs/{}", name).withJson(limits));
+                idempotencyKey,
+                ApiRequest.createRequest("PUT", "/v1/programs/{}", name).withJson(limits));
     }
 
     public TokenDetails issueToken(String idempotencyKey, TokenRequest request) {
-        return send(
-                ApiRequest.of("POST", "/v1/tokens").withJson(request).withIdempotencyKey(idempotencyKey),
+        return sendRequest(
+                ApiRequest.createRequest("POST", "/v1/tokens").withJson(request).withIdempotencyKey(idempotencyKey),
                 TokenDetails.class);
     }
 
     public ClusterHealth getHealth() {
-        return send(ApiRequest.of("GET", "/v1/regions"), ClusterHealth.class);
+        return sendRequest(ApiRequest.createRequest("GET", "/v1/regions"), ClusterHealth.class);
     }
 
     @Override

@@ -29,12 +29,12 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
             Path file, @Nullable ZoneId timeZone, @Nullable String region, boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
-        return sendFile(ApiRequest.of("POST", IMPORT_PATH), upload);
+        return sendFile(ApiRequest.createRequest("POST", IMPORT_PATH), upload);
     }
 
     public ReadingFileReport correctReadings(Upload upload, String reason, String idempotencyKey) {
         return sendFile(
-                ApiRequest.of("POST", CORRECTION_PATH)
+                ApiRequest.createRequest("POST", CORRECTION_PATH)
                         .withQuery("reason", reason)
                         .withIdempotencyKey(idempotencyKey),
                 upload);

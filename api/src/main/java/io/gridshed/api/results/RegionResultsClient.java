@@ -38,7 +38,7 @@ public final class RegionResultsClient {
         this.site = site;
     }
 
-    public static RegionResultsClient connect(NodeContext context, String region) {
+    public static RegionResultsClient connectToRegion(NodeContext context, String region) {
         return new RegionResultsClient(context.channels()
                 .getSiteClient(context.config().getRegion(region).name()));
     }
@@ -82,7 +82,8 @@ public final class RegionResultsClient {
 
     private <R> R callRegion(
             Duration timeout, Duration hedgeDelay, Function<RegionResultsServiceBlockingStub, R> call) {
-        return site.call(timeout, hedgeDelay, channel -> call.apply(RegionResultsServiceGrpc.newBlockingStub(channel)));
+        return site.callSite(
+                timeout, hedgeDelay, channel -> call.apply(RegionResultsServiceGrpc.newBlockingStub(channel)));
     }
 
     private static List<PublishedManifest<RegionalManifest>> parseManifests(ManifestList list) {

@@ -42,8 +42,8 @@ public final class ResultsClient {
      * changed. The problem has status 409 while the event is running.
      */
     public ResultVersion requestVersion(String eventId, ResultRequest request) {
-        return client.send(
-                ApiRequest.of("POST", EVENT_VERSIONS_PATH, eventId)
+        return client.sendRequest(
+                ApiRequest.createRequest("POST", EVENT_VERSIONS_PATH, eventId)
                         .withJson(request)
                         .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1))
                         .withHedgeDelay(REQUEST_HEDGE_DELAY),
@@ -56,7 +56,8 @@ public final class ResultsClient {
 
     /** Returns the center's versions of an event's result, oldest first. */
     public List<ResultVersion> listVersions(String eventId) {
-        return client.send(ApiRequest.of("GET", EVENT_VERSIONS_PATH, eventId), ResultResponses.Versions.class)
+        return client.sendRequest(
+                        ApiRequest.createRequest("GET", EVENT_VERSIONS_PATH, eventId), ResultResponses.Versions.class)
                 .versions();
     }
 
@@ -66,7 +67,7 @@ public final class ResultsClient {
         String cursor = null;
         do {
             Page<ResultVersion> page = client.getPage(
-                    ApiRequest.of("GET", NEWEST_VERSIONS_PATH),
+                    ApiRequest.createRequest("GET", NEWEST_VERSIONS_PATH),
                     ResultVersion.class,
                     new PageRequest(cursor, PageRequest.DEFAULT_LIMIT));
             versions.addAll(page.items());
@@ -77,8 +78,8 @@ public final class ResultsClient {
 
     /** Returns a region's own versions, oldest first. The region's nodes answer this too. */
     public List<PublishedManifest<RegionalManifest>> listRegionalVersions(String eventId, String region) {
-        return client.send(
-                        ApiRequest.of("GET", RegionalResultRoutes.VERSIONS_PATH, eventId, region),
+        return client.sendRequest(
+                        ApiRequest.createRequest("GET", RegionalResultRoutes.VERSIONS_PATH, eventId, region),
                         ResultResponses.RegionalVersions.class)
                 .versions();
     }
@@ -95,7 +96,7 @@ public final class ResultsClient {
     public Stream<List<ResultRow>> streamRows(RegionalManifest manifest, boolean isTreatedOnly) {
         return streamPages(
                 manifest,
-                page -> client.send(
+                page -> client.sendRequest(
                                 createPageRequest(RegionalResultRoutes.ROWS_PATH, manifest, page)
                                         .withQuery("treated_only", isTreatedOnly),
                                 ResultResponses.Rows.class)
@@ -106,7 +107,7 @@ public final class ResultsClient {
     public Stream<ResultResponses.Evidence> streamEvidence(RegionalManifest manifest) {
         return streamPages(
                 manifest,
-                page -> client.send(
+                page -> client.sendRequest(
                         createPageRequest(RegionalResultRoutes.EVIDENCE_PATH, manifest, page),
                         ResultResponses.Evidence.class));
     }
@@ -115,7 +116,7 @@ public final class ResultsClient {
     public Stream<RowChange> streamChanges(RegionalManifest manifest, int baseVersion) {
         return streamPages(
                         manifest,
-                        page -> client.send(
+                        page -> client.sendRequest(
                                 createPageRequest(RegionalResultRoutes.CHANGES_PATH, manifest, page)
                                         .withQuery("base_version", baseVersion),
                                 ResultResponses.Changes.class))
@@ -124,8 +125,8 @@ public final class ResultsClient {
 
     /** The problem has status 404 if the version has no row for the device. */
     public DeviceProof readProof(RegionalManifest manifest, String deviceId) {
-        return client.send(
-                ApiRequest.of(
+        return client.sendRequest(
+                ApiRequest.createRequest(
                                 "GET",
                                 RegionalResultRoutes.PROOF_PATH,
                                 manifest.eventId(),
@@ -136,7 +137,7 @@ public final class ResultsClient {
     }
 
     private static ApiRequest createPageRequest(String path, RegionalManifest manifest, int page) {
-        return ApiRequest.of("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page);
+        return ApiRequest.createRequest("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page);
     }
 
     private static <T> Stream<T> streamPages(RegionalManifest manifest, IntFunction<T> readPage) {

@@ -28,8 +28,8 @@ public final class RpcServer implements AutoCloseable {
         this.executor = executor;
     }
 
-    public static RpcServer start(NodeConfig node, ClusterSecrets secrets, List<? extends BindableService> services)
-            throws IOException {
+    public static RpcServer startServer(
+            NodeConfig node, ClusterSecrets secrets, List<? extends BindableService> services) throws IOException {
         var credentials = TlsServerCredentials.newBuilder()
                 .keyManager(
                         secrets.getNodeCertificateFile(node.id()).toFile(),

@@ -7,6 +7,6 @@ import java.util.function.Function;
 
 /** Calls whichever node of a site answers, over the real network or a simulated one. */
 public interface SiteCaller {
-    /** Completes with the result or the exception of {@link SiteClient#call}, whose contract applies. */
-    <R> CompletableFuture<R> callAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request);
+    /** Completes with the result or the exception of {@link SiteClient#callSite}, whose contract applies. */
+    <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request);
 }

@@ -45,10 +45,10 @@ public final class SiteClient implements SiteCaller {
         this.channels = List.copyOf(channels);
     }
 
-    /** Runs {@link #call} on a virtual thread. */
+    /** Runs {@link #callSite} on a virtual thread. */
     @Override
-    public <R> CompletableFuture<R> callAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
-        return CompletableFuture.supplyAsync(() -> call(timeout, hedgeDelay, request), EXECUTOR);
+    public <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+        return CompletableFuture.supplyAsync(() -> callSite(timeout, hedgeDelay, request), EXECUTOR);
     }
 
     /**
@@ -59,7 +59,7 @@ public final class SiteClient implements SiteCaller {
      * @throws StatusRuntimeException with UNAVAILABLE if no node answered within {@code timeout} (the request may still
      *     have taken effect), or with the status of a node that rejected the request
      */
-    public <R> R call(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+    public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
         var completions = new ExecutorCompletionService<R>(EXECUTOR);
         var nodeIndexByAttempt = new IdentityHashMap<Future<R>, Integer>();

@@ -16,21 +16,24 @@ class AuthenticatorTest {
 
     @Test
     void returnsTheClaimsOfAValidToken() {
-        assertThat(authenticator.authenticate(authority.issueToken(viewer))).contains(viewer);
+        assertThat(authenticator.authenticateToken(authority.issueToken(viewer)))
+                .contains(viewer);
     }
 
     @Test
     void rejectsExpiredAndRevokedTokens() {
-        assertThat(authenticator.authenticate(
+        assertThat(authenticator.authenticateToken(
                         authority.issueToken(new Principal("t-2", "a", Role.VIEWER, Instant.EPOCH))))
                 .isEmpty();
-        assertThat(authenticator.authenticate(authority.issueToken(new Principal("revoked", "a", Role.VIEWER, null))))
+        assertThat(authenticator.authenticateToken(
+                        authority.issueToken(new Principal("revoked", "a", Role.VIEWER, null))))
                 .isEmpty();
     }
 
     @Test
     void rejectsATokenOfAnotherCluster() {
-        assertThat(authenticator.authenticate(new TokenAuthority("b".repeat(32).getBytes(UTF_8)).issueToken(viewer)))
+        assertThat(authenticator.authenticateToken(
+                        new TokenAuthority("b".repeat(32).getBytes(UTF_8)).issueToken(viewer)))
                 .isEmpty();
     }
 
@@ -40,8 +43,9 @@ class AuthenticatorTest {
         for (int index = 0; index < token.length(); index++) {
             var changed = new StringBuilder(token);
             changed.setCharAt(index, token.charAt(index) == 'A' ? 'B' : 'A');
-            assertThat(authenticator.authenticate(changed.toString())).isEmpty();
-            assertThat(authenticator.authenticate(token.substring(0, index))).isEmpty();
+            assertThat(authenticator.authenticateToken(changed.toString())).isEmpty();
+            assertThat(authenticator.authenticateToken(token.substring(0, index)))
+                    .isEmpty();
         }
     }
 }

@@ -30,7 +30,7 @@ class ClusterConfigTest {
 
     @Test
     void initializesOnceWithOwnerOnlySecrets() throws IOException {
-        var directory = ClusterDirectory.at(dataDirectory);
+        var directory = ClusterDirectory.locateCluster(dataDirectory);
 
         ClusterInitializer.initializeCluster(directory, CONFIG);
 
@@ -80,7 +80,7 @@ class ClusterConfigTest {
             America/Chicago         | Mars/Olympus           | regions[0].time_zone
             """)
     void namesTheCauseOfAnInvalidFile(String original, String replacement, String expectedMessage) throws IOException {
-        var directory = ClusterDirectory.at(dataDirectory);
+        var directory = ClusterDirectory.locateCluster(dataDirectory);
         directory.writeConfig(CONFIG);
         Files.writeString(
                 directory.configFile(), Files.readString(directory.configFile()).replace(original, replacement));

@@ -101,7 +101,8 @@ class CsvReaderTest {
                 "01-Jul-2026 17:00:00"
             })
     void parsesUnambiguousTimes(String text) {
-        assertThat(Timestamps.parse(text, ZoneId.of("America/Chicago"))).isEqualTo("2026-07-01T22:00:00Z");
+        assertThat(Timestamps.parseTimestamp(text, ZoneId.of("America/Chicago")))
+                .isEqualTo("2026-07-01T22:00:00Z");
     }
 
     @ParameterizedTest
@@ -112,7 +113,7 @@ class CsvReaderTest {
         "2026-02-30 12:00, is not a date and time"
     })
     void refusesAmbiguousTimes(String text, String expectedMessage) {
-        assertThatThrownBy(() -> Timestamps.parse(text, ZoneId.of("America/Chicago")))
+        assertThatThrownBy(() -> Timestamps.parseTimestamp(text, ZoneId.of("America/Chicago")))
                 .hasMessageContaining(expectedMessage);
     }
 
@@ -122,7 +123,7 @@ class CsvReaderTest {
 
     private static List<String> readRows(byte[] bytes) throws IOException {
         List<String> rows = new ArrayList<>();
-        try (CsvReader reader = CsvReader.open(new ByteArrayInputStream(bytes), "f.csv", COLUMNS)) {
+        try (CsvReader reader = CsvReader.openReader(new ByteArrayInputStream(bytes), "f.csv", COLUMNS)) {
             CsvReader.Column deviceId = reader.getColumn("device_id");
             CsvReader.Column ratedKw = reader.getColumn("rated_kw");
             while (reader.nextRow()) {

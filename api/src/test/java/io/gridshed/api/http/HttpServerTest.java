@@ -47,32 +47,34 @@ class HttpServerTest {
     /** Only the second of the two nodes runs, so the client's first request fails over. */
     @BeforeAll
     void startServer(@TempDir Path dataDirectory) throws IOException {
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterInitializer.initializeCluster(
                 directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 3, 1, 0, 300).createConfigOnFreePorts());
-        context = NodeContext.open(directory, "center-2");
-        server = HttpServer.start(
+        context = NodeContext.openContext(directory, "center-2");
+        server = HttpServer.startServer(
                 context,
                 Map.of(),
                 _ -> false,
                 List.of(
-                        Route.define("POST", "/events", Role.DISPATCHER, "Echo")
+                        Route.defineRoute("POST", "/events", Role.DISPATCHER, "Echo")
                                 .respondWithJson(EventRequest.class, request -> request.readJson(EventRequest.class)),
-                        Route.define("GET", "/names/{name}", Role.VIEWER, "Echo")
+                        Route.defineRoute("GET", "/names/{name}", Role.VIEWER, "Echo")
                                 .respondWithJson(String.class, request -> request.getPathParameter("name")),
-                        Route.define("POST", "/unknown", Role.VIEWER, "Fail").respondWithJson(String.class, request -> {
-                            receivedKeys.add(request.getIdempotencyKey());
-                            throw new OutcomeUnknownException("no quorum");
-                        }),
-                        Route.define("POST", "/change", Role.VIEWER, "Answer")
+                        Route.defineRoute("POST", "/unknown", Role.VIEWER, "Fail")
+                                .respondWithJson(String.class, request -> {
+                                    receivedKeys.add(request.getIdempotencyKey());
+                                    throw new OutcomeUnknownException("no quorum");
+                                }),
+                        Route.defineRoute("POST", "/change", Role.VIEWER, "Answer")
                                 .respondWithJson(String.class, _ -> "second node"),
-                        Route.define("GET", "/truncated", Role.VIEWER, "Fail late")
+                        Route.defineRoute("GET", "/truncated", Role.VIEWER, "Fail late")
                                 .respondWithStream(Route.CSV, (_, output) -> {
                                     output.write("device_id\na\n".getBytes(UTF_8));
                                     output.flush();
                                     throw new IllegalStateException("failure after the first row");
                                 })));
-        client = OperatorClient.connect(directory, context.config().getSiteNodes(ClusterConfig.CENTER), Duration.ZERO);
+        client = OperatorClient.connectToSite(
+                directory, context.config().getSiteNodes(ClusterConfig.CENTER), Duration.ZERO);
     }
 
     @AfterAll
@@ -116,7 +118,8 @@ class HttpServerTest {
     @ValueSource(
             strings = {"scripts/absent.js", "scripts/pages", "styles/..%2Findex.html", "scripts/..%2F..%2Flogback.xml"})
     void servesOnlyTheConsolesOwnFiles(String path) {
-        assertThat(captureProblem(ApiRequest.of("GET", "/console/" + path)).status())
+        assertThat(captureProblem(ApiRequest.createRequest("GET", "/console/" + path))
+                        .status())
                 .isIn(400, 404);
     }
 
@@ -129,11 +132,12 @@ class HttpServerTest {
 
     @Test
     void reportsUnknownPathsMethodsAndParametersAsProblems() {
-        assertThat(captureProblem(ApiRequest.of("GET", "/absent")).hasType(ProblemType.NOT_FOUND))
+        assertThat(captureProblem(ApiRequest.createRequest("GET", "/absent")).hasType(ProblemType.NOT_FOUND))
                 .isTrue();
-        assertThat(captureProblem(ApiRequest.of("DELETE", "/events")).hasType(ProblemType.METHOD_NOT_ALLOWED))
+        assertThat(captureProblem(ApiRequest.createRequest("DELETE", "/events"))
+                        .hasType(ProblemType.METHOD_NOT_ALLOWED))
                 .isTrue();
-        assertThat(captureProblem(ApiRequest.of("GET", "/v1/node").withQuery("verbose", 1))
+        assertThat(captureProblem(ApiRequest.createRequest("GET", "/v1/node").withQuery("verbose", 1))
                         .detail())
                 .contains("unknown query parameter 'verbose'");
     }
@@ -141,13 +145,13 @@ class HttpServerTest {
     @ParameterizedTest
     @ValueSource(strings = {"a b", "a/b", "a+b", "100%", "a;b?c#d", "z\u00fcrich", "a\\b"})
     void decodesPathParameters(String name) {
-        assertThat(client.send(ApiRequest.of("GET", "/names/{}", name), String.class))
+        assertThat(client.sendRequest(ApiRequest.createRequest("GET", "/names/{}", name), String.class))
                 .isEqualTo(name);
     }
 
     @Test
     void reportsAnUnknownOutcomeUnderTheCallersKey() {
-        OperationResponse response = client.sendChange("key-1", ApiRequest.of("POST", "/unknown"));
+        OperationResponse response = client.sendChange("key-1", ApiRequest.createRequest("POST", "/unknown"));
 
         assertThat(response.outcome()).isEqualTo(Outcome.UNKNOWN);
         assertThat(receivedKeys).containsOnly("key-1");
@@ -156,16 +160,17 @@ class HttpServerTest {
     @Test
     void sendsAChangeToTheNextNodeWhileTheFirstIsSilent() throws IOException {
         var firstNodeResponse = new CompletableFuture<String>();
-        Route stalled = Route.define("POST", "/change", Role.VIEWER, "Stall")
+        Route stalled = Route.defineRoute("POST", "/change", Role.VIEWER, "Stall")
                 .respondWithJson(String.class, _ -> firstNodeResponse.join());
         List<NodeConfig> nodes = List.of(context.config().getNode("center-3"), context.node());
-        try (var silentContext = NodeContext.open(directory, "center-3");
-                var _ = HttpServer.start(silentContext, Map.of(), _ -> false, List.of(stalled));
-                var hedgingClient = OperatorClient.connect(directory, nodes, Duration.ZERO)) {
-            ApiRequest request =
-                    ApiRequest.of("POST", "/change").withIdempotencyKey("key-2").withAttemptTimeout(Duration.ofDays(1));
+        try (var silentContext = NodeContext.openContext(directory, "center-3");
+                var _ = HttpServer.startServer(silentContext, Map.of(), _ -> false, List.of(stalled));
+                var hedgingClient = OperatorClient.connectToSite(directory, nodes, Duration.ZERO)) {
+            ApiRequest request = ApiRequest.createRequest("POST", "/change")
+                    .withIdempotencyKey("key-2")
+                    .withAttemptTimeout(Duration.ofDays(1));
 
-            assertThat(CompletableFuture.supplyAsync(() -> hedgingClient.send(request, String.class)))
+            assertThat(CompletableFuture.supplyAsync(() -> hedgingClient.sendRequest(request, String.class)))
                     .succeedsWithin(Duration.ofMinutes(1))
                     .isEqualTo("second node");
             firstNodeResponse.complete("first node");
@@ -174,8 +179,8 @@ class HttpServerTest {
 
     @Test
     void abortsAResponseThatFailsAfterItsFirstByte() {
-        assertThatThrownBy(() ->
-                        client.openResponse(ApiRequest.of("GET", "/truncated")).readAllBytes())
+        assertThatThrownBy(() -> client.openResponse(ApiRequest.createRequest("GET", "/truncated"))
+                        .readAllBytes())
                 .isInstanceOfAny(IOException.class, ProblemException.class);
     }
 

@@ -45,7 +45,7 @@ class ApiTransportTest {
             exchange.getResponseBody().write(7);
             exchange.close();
         }));
-        ApiRequest request = ApiRequest.of("POST", "/")
+        ApiRequest request = ApiRequest.createRequest("POST", "/")
                 .withAttemptTimeout(Duration.ofHours(1))
                 .withHedgeDelay(Duration.ofMillis(50));
 
@@ -63,7 +63,7 @@ class ApiTransportTest {
             }
             exchange.close();
         }));
-        ApiRequest request = ApiRequest.of("POST", "/")
+        ApiRequest request = ApiRequest.createRequest("POST", "/")
                 .withAttemptTimeout(Duration.ofHours(1))
                 .withHedgeDelay(Duration.ofMillis(50));
 
@@ -78,7 +78,8 @@ class ApiTransportTest {
             exchange.getResponseBody().flush();
         }));
 
-        InputStream body = transport.openResponse(ApiRequest.of("GET", "/").withAttemptTimeout(Duration.ofSeconds(1)));
+        InputStream body =
+                transport.openResponse(ApiRequest.createRequest("GET", "/").withAttemptTimeout(Duration.ofSeconds(1)));
 
         assertThatThrownBy(body::readAllBytes).isInstanceOf(HttpTimeoutException.class);
     }
@@ -93,7 +94,7 @@ class ApiTransportTest {
     }
 
     private ApiTransport createTransport(URI... nodes) throws IOException {
-        ClusterDirectory directory = ClusterDirectory.at(dataDirectory);
+        ClusterDirectory directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterInitializer.initializeCluster(
                 directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
         var transport = new ApiTransport(

@@ -109,13 +109,13 @@ class SiteClientTest {
         BindableService service = () -> ServerServiceDefinition.builder("Test")
                 .addMethod(GET_NAME, ServerCalls.asyncUnaryCall(handler))
                 .build();
-        resources.add(RpcServer.start(config.getNode(nodeId), secrets, List.of(service)));
+        resources.add(RpcServer.startServer(config.getNode(nodeId), secrets, List.of(service)));
     }
 
     private String getName(ClusterSecrets clientSecrets, Duration timeout) {
         try (var channels = new RpcChannels(config, config.getNode("center-1"), clientSecrets)) {
             return channels.getSiteClient("north")
-                    .call(
+                    .callSite(
                             timeout,
                             Duration.ofMillis(100),
                             channel -> ClientCalls.blockingUnaryCall(

@@ -37,7 +37,7 @@ public final class CenterReplica {
     }
 
     /** @param log the log that drives {@code stateMachine} */
-    public static CenterReplica create(
+    public static CenterReplica createReplica(
             CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
         var replica = new CenterReplica(stateMachine, log, timeSource, regions);
         log.addLeadershipListener(isLeader -> {
@@ -66,14 +66,14 @@ public final class CenterReplica {
     }
 
     /** Reads this node's state, which may be out of date. {@code reader} runs under a lock and must not block. */
-    public <T> T read(Function<CenterState, T> reader) {
-        return stateMachine.read(reader);
+    public <T> T readState(Function<CenterState, T> reader) {
+        return stateMachine.readState(reader);
     }
 
     /** Reads a state that includes every entry committed before this call. */
-    public <T> T readCurrent(Function<CenterState, T> reader) {
+    public <T> T readCurrentState(Function<CenterState, T> reader) {
         awaitBarrier();
-        return read(reader);
+        return readState(reader);
     }
 
     public void awaitBarrier() {
@@ -98,12 +98,12 @@ public final class CenterReplica {
     }
 
     /** Commits {@code content}, and returns the state machine's result. */
-    public byte[] append(CenterEntry.Builder content) {
-        return Futures.awaitResult(appendAsync(content)).result();
+    public byte[] appendEntry(CenterEntry.Builder content) {
+        return Futures.awaitResult(appendEntryAsync(content)).result();
     }
 
-    public CompletableFuture<AppliedEntry> appendAsync(CenterEntry.Builder content) {
-        return log.append(content.setFormatVersion(CenterState.FORMAT_VERSION)
+    public CompletableFuture<AppliedEntry> appendEntryAsync(CenterEntry.Builder content) {
+        return log.appendEntry(content.setFormatVersion(CenterState.FORMAT_VERSION)
                 .setTimeMillis(getEpochMillis())
                 .addAllRegions(regions)
                 .build()

@@ -45,9 +45,9 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] apply(long index, byte[] entry) {
+    public byte[] applyEntry(long index, byte[] entry) {
         CenterEntry parsed = parseMessage(CenterEntry.parser(), entry, "The center entry at index=" + index);
-        return read(current -> {
+        return readState(current -> {
             changed.signalAll();
             return current.applyEntry(parsed);
         });
@@ -55,7 +55,7 @@ public final class CenterStateMachine implements StateMachine {
 
     @Override
     public Snapshot captureSnapshot() {
-        Stream<SnapshotRecord> records = read(CenterState::captureSnapshot);
+        Stream<SnapshotRecord> records = readState(CenterState::captureSnapshot);
         return directory -> {
             try (var output = new BufferedOutputStream(
                     Files.newOutputStream(directory.resolve(SNAPSHOT_FILE_NAME)), BUFFER_BYTES)) {
@@ -80,7 +80,7 @@ public final class CenterStateMachine implements StateMachine {
                 restored.restoreRecord(record);
             } while (!record.hasExtension());
         }
-        read(_ -> state = restored);
+        readState(_ -> state = restored);
         signalChange();
     }
 
@@ -90,7 +90,7 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */
-    <T> T read(Function<CenterState, T> reader) {
+    <T> T readState(Function<CenterState, T> reader) {
         lock.lock();
         try {
             return reader.apply(state);

@@ -138,7 +138,7 @@ final class EventDispatcher {
      * restored from a backup recovers later dispatch events from the regions, but not their OpenADR objects.
      */
     EventLink recoverLink(String id) {
-        List<String> eventIds = replica.read(state -> IntStream.iterate(1, number -> number + 1)
+        List<String> eventIds = replica.readState(state -> IntStream.iterate(1, number -> number + 1)
                 .mapToObj(number -> getDispatchEventId(id, number))
                 .takeWhile(eventId -> state.getEvents().findEvent(eventId).isPresent())
                 .toList());
@@ -149,7 +149,7 @@ final class EventDispatcher {
     }
 
     Optional<EventRecord> findActiveEvent(EventLink link) {
-        return replica.read(state -> state.getEvents().findEvent(link.getActiveEventId()));
+        return replica.readState(state -> state.getEvents().findEvent(link.getActiveEventId()));
     }
 
     /** An amendment that still starts "now" keeps its anchor, so that it does not restart the steps. */

@@ -207,7 +207,7 @@ final class EventPoller {
     /** Returns whether a dispatch event of {@code stored} may still curtail a device. */
     private boolean isUnfinished(OpenAdrObject stored) {
         return !stored.getLink().getIsCancelled()
-                && replica.read(state -> stored.getLink().getEventIdsList().stream()
+                && replica.readState(state -> stored.getLink().getEventIdsList().stream()
                         .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
                         .anyMatch(event -> replica.getEpochMillis() < EventTable.getHardEndMillis(event)));
     }

@@ -53,12 +53,12 @@ final class ObjectStore {
 
     /** Reads after a barrier. */
     List<OpenAdrObject> listObjects(OpenAdrObject.Type type) {
-        return replica.readCurrent(state -> state.getOpenAdr().listObjects(type));
+        return replica.readCurrentState(state -> state.getOpenAdr().listObjects(type));
     }
 
     /** Reads after a barrier. Finds tombstones, but no polled events. */
     Optional<OpenAdrObject> findServedObject(OpenAdrObject.Type type, String id) {
-        return replica.readCurrent(state -> state.getOpenAdr().findObject(type, id))
+        return replica.readCurrentState(state -> state.getOpenAdr().findObject(type, id))
                 .filter(object -> !object.hasOrigin());
     }
 

@@ -67,7 +67,7 @@ public final class OpenAdr implements AutoCloseable {
     }
 
     /** @param getVersions returns the result versions of a dispatch event that this node has applied, oldest first */
-    public static OpenAdr start(
+    public static OpenAdr startOpenAdr(
             NodeContext context,
             CenterSettings centerSettings,
             CenterReplica replica,
@@ -124,7 +124,7 @@ public final class OpenAdr implements AutoCloseable {
     /** Needs no barrier: a step that was computed from an old state is refused. */
     private void applySteps() {
         for (OpenAdrObject event :
-                replica.read(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
+                replica.readState(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
             try {
                 dispatcher.applyCurrentStep(event);
             } catch (ProblemException e) {

@@ -156,7 +156,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
 
     private static Route defineRoute(
             String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
-        Route.Builder route = Route.define(
+        Route.Builder route = Route.defineRoute(
                 method, BASE_PATH + path, method.equals("GET") ? Role.VIEWER : Role.DISPATCHER, "OpenADR: " + summary);
         if (method.equals("POST") || method.equals("PUT")) {
             route.acceptJson(JsonNode.class);
@@ -172,7 +172,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
 
     private static Route defineList(
             String path, String summary, List<String> filters, Function<Request, Stream<OpenAdrObject>> streamObjects) {
-        Route.Builder route = Route.define("GET", BASE_PATH + path, Role.VIEWER, "OpenADR: " + summary)
+        Route.Builder route = Route.defineRoute("GET", BASE_PATH + path, Role.VIEWER, "OpenADR: " + summary)
                 .addQueryParameter("skip", "The number of objects to leave out.")
                 .addQueryParameter("limit", "The most objects in the page: 0 to 50, by default 50.");
         filters.forEach(name -> route.addQueryParameter(name, "A filter, as OpenADR 3.1 defines it."));

@@ -100,7 +100,7 @@ final class ServedEvents {
 
     /** Returns the regions that have yet to confirm the newest state of a dispatch event of {@code event}. */
     Set<String> findPendingRegions(OpenAdrObject event) {
-        return replica.read(state -> findPendingRegions(state, event));
+        return replica.readState(state -> findPendingRegions(state, event));
     }
 
     /** Returns the regions in which the active dispatch event of {@code event} runs. */

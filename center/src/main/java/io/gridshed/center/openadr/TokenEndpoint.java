@@ -51,13 +51,17 @@ final class TokenEndpoint {
 
     List<Route> createRoutes() {
         return List.of(
-                Route.define("GET", OpenAdrRoutes.BASE_PATH + "/auth/server", null, "OpenADR: Find the token endpoint")
+                Route.defineRoute(
+                                "GET",
+                                OpenAdrRoutes.BASE_PATH + "/auth/server",
+                                null,
+                                "OpenADR: Find the token endpoint")
                         .respondWithJson(
                                 JsonNode.class,
                                 _ -> Documents.MAPPER
                                         .createObjectNode()
                                         .put("tokenURL", context.node().getOperatorUri() + TOKEN_PATH)),
-                Route.define("POST", TOKEN_PATH, null, "OpenADR: Exchange client credentials for an access token")
+                Route.defineRoute("POST", TOKEN_PATH, null, "OpenADR: Exchange client credentials for an access token")
                         .acceptStream(Forms.MEDIA_TYPE, MAX_BODY_BYTES)
                         .respondWithJson(JsonNode.class, this::handleRequest));
     }
@@ -86,7 +90,7 @@ final class TokenEndpoint {
                     "grant_type must be client_credentials");
         }
         Optional<Principal> client = authenticator
-                .authenticate(form.getOrDefault("client_secret", ""))
+                .authenticateToken(form.getOrDefault("client_secret", ""))
                 .filter(principal -> principal.name().equals(form.get("client_id")));
         if (client.isEmpty()) {
             request.setResponseHeader("WWW-Authenticate", "Basic realm=\"gridshed\"");
@@ -99,7 +103,7 @@ final class TokenEndpoint {
 
     /** Grants the lowest role that covers {@code requestedScopes}, and never more than that of a dispatcher. */
     private JsonNode issueToken(Request request, Principal client, List<String> requestedScopes) {
-        boolean canWrite = client.role().includes(Role.DISPATCHER);
+        boolean canWrite = client.role().includesRole(Role.DISPATCHER);
         boolean requestsWrite = requestedScopes.stream().anyMatch(WRITE_SCOPES::contains);
         if (requestsWrite && !canWrite) {
             return createError(request, 400, "invalid_scope", "A write scope requires a token with role=dispatcher");

@@ -65,7 +65,7 @@ public final class CenterReadings {
     }
 
     private static Route.Builder defineRoute(String path, String summary) {
-        return Route.define("POST", path, Role.ADMINISTRATOR, summary)
+        return Route.defineRoute("POST", path, Role.ADMINISTRATOR, summary)
                 .acceptStream(Route.CSV, MAX_FILE_BYTES)
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")
@@ -86,7 +86,7 @@ public final class CenterReadings {
             String principal = request.getPrincipal().name();
             ReadingFileParser.Options options = createOptions(request, reason != null);
             Map<String, Long> readingCounts;
-            try (CsvReader reader = CsvReader.open(request.openBody(), fileName, ReadingColumns.NAMES)) {
+            try (CsvReader reader = CsvReader.openReader(request.openBody(), fileName, ReadingColumns.NAMES)) {
                 readingCounts = new ReadingFileParser(reader, options, Channels.newOutputStream(batches)).parseRows();
             }
             var delivery = new ReadingFileDelivery(

@@ -100,7 +100,7 @@ final class ReadingFileDelivery {
             ReadingFileBatch batch, BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, Object> method) {
         regionClients
                 .apply(batch.getRegion())
-                .call(
+                .callSite(
                         CALL_TIMEOUT,
                         HEDGE_DELAY,
                         channel -> method.apply(RegionReadingsServiceGrpc.newBlockingStub(channel), batch));

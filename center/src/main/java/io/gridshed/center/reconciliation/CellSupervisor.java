@@ -63,7 +63,7 @@ final class CellSupervisor {
                 return;
             }
             for (LocalAuditRecord record : page.getRecordsList()) {
-                replica.append(CenterEntry.newBuilder()
+                replica.appendEntry(CenterEntry.newBuilder()
                         .setMergeLocalAction(MergeLocalAction.newBuilder()
                                 .setCell(identifyCell(cell.getCellId()))
                                 .setRecord(record)));
@@ -85,7 +85,7 @@ final class CellSupervisor {
     /** Does nothing for a cell that replaces another, until an operator has requested the rebuild. */
     private void assignEpoch(String cellId, boolean isRestored) {
         if (getCell().getCellId().isEmpty() && !isRestored) {
-            replica.append(CenterEntry.newBuilder().setRegisterCell(identifyCell(cellId)));
+            replica.appendEntry(CenterEntry.newBuilder().setRegisterCell(identifyCell(cellId)));
         }
         CellRecord cell = getCell();
         if (cell.getCellId().equals(cellId)) {
@@ -97,7 +97,7 @@ final class CellSupervisor {
     }
 
     private CellRecord getCell() {
-        return replica.read(state -> state.getCells().getCell(link.getRegion()));
+        return replica.readState(state -> state.getCells().getCell(link.getRegion()));
     }
 
     private CellIdentity identifyCell(String cellId) {

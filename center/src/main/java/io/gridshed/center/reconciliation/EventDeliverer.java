@@ -35,7 +35,7 @@ final class EventDeliverer {
     void startDeliveries() {
         replica.awaitCondition(
                 IDLE_TIMEOUT, state -> !listStartableDeliveries(state).isEmpty());
-        for (EventTable.Delivery delivery : replica.read(this::listStartableDeliveries)) {
+        for (EventTable.Delivery delivery : replica.readState(this::listStartableDeliveries)) {
             inFlight.add(delivery);
             runAttempt.accept(() -> deliverEvent(delivery), () -> {
                 inFlight.remove(delivery);
@@ -54,11 +54,11 @@ final class EventDeliverer {
     }
 
     private void deliverEvent(EventTable.Delivery delivery) {
-        String cellId = replica.read(
+        String cellId = replica.readState(
                 state -> state.getCells().getCell(delivery.region()).getCellId());
         DeliverEventResponse response = links.getLink(delivery.region()).deliverEvent(delivery.spec());
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
-        replica.append(CenterEntry.newBuilder()
+        replica.appendEntry(CenterEntry.newBuilder()
                 .setEventDelivered(EventDelivered.newBuilder()
                         .setEventId(delivery.spec().getEventId())
                         .setRegion(delivery.region())

@@ -51,7 +51,7 @@ final class OutboxDeliverer {
             Attempt oldest = inFlight.peekFirst();
             Attempt newest = inFlight.peekLast();
             long sentSequence = newest == null ? 0 : newest.item().getSequence();
-            Optional<OutboxItem> next = replica.read(state -> findNextItem(state, sentSequence));
+            Optional<OutboxItem> next = replica.readState(state -> findNextItem(state, sentSequence));
             if (next.isPresent() && inFlight.size() < MAX_IN_FLIGHT_COUNT && (newest == null || isCommitted(newest))) {
                 inFlight.addLast(sendItem(next.get(), oldest));
             } else if (isRecordDue(inFlight, next.isPresent())) {
@@ -97,8 +97,8 @@ final class OutboxDeliverer {
     }
 
     private Attempt sendItem(OutboxItem item, @Nullable Attempt oldest) {
-        String cellId =
-                replica.read(state -> state.getCells().getCell(link.getRegion()).getCellId());
+        String cellId = replica.readState(
+                state -> state.getCells().getCell(link.getRegion()).getCellId());
         // A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
         checkState(
                 oldest == null || oldest.cellId().equals(cellId),
@@ -107,8 +107,8 @@ final class OutboxDeliverer {
         // An enrollment is built outside the lock, which the entries of an import need. A record that changes meanwhile
         // is sent again by a later item.
         RegistryChange change = item.hasEnrolledDevices()
-                ? replica.read(state -> state).createChange(item)
-                : replica.read(state -> state.createChange(item));
+                ? replica.readState(state -> state).createChange(item)
+                : replica.readState(state -> state.createChange(item));
         CompletableFuture<ControlResult> answer = link.applyChange(change);
         var _ = answer.whenComplete((_, _) -> replica.signalChange());
         return new Attempt(item, cellId, answer);
@@ -139,6 +139,6 @@ final class OutboxDeliverer {
                     .setDevice(DeviceRecord.newBuilder()
                             .setDeviceId(record.getDevice().getDeviceId())));
         }
-        replica.append(CenterEntry.newBuilder().setItemDelivered(delivery));
+        replica.appendEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
     }
 }

@@ -31,7 +31,7 @@ public final class Reconciler implements AutoCloseable {
         this.waiter = waiter;
     }
 
-    public static Reconciler start(CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
+    public static Reconciler startReconciler(CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
         var reconciler = new Reconciler(replica.getWaiter());
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         reconciler.repeatStep(Duration.ZERO, eventDeliverer::startDeliveries);

@@ -149,7 +149,7 @@ public final class RegionLink {
 
     private <R> CompletableFuture<R> callRegion(
             Duration timeout, Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
-        return client.callAsync(
+        return client.callSiteAsync(
                 timeout, hedgeDelay, channel -> request.apply(RegionControlServiceGrpc.newBlockingStub(channel)));
     }
 }

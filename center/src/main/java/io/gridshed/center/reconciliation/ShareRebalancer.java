@@ -25,7 +25,7 @@ final class ShareRebalancer {
         if (!replica.isLeader()) {
             return;
         }
-        for (EventRecord event : replica.read(state -> state.getEvents().listEvents())) {
+        for (EventRecord event : replica.readState(state -> state.getEvents().listEvents())) {
             if (!event.getIsCancelled()
                     && replica.getEpochMillis() < event.getEndMillis()
                     && event.getSharesCount() > 1) {
@@ -50,7 +50,7 @@ final class ShareRebalancer {
             loads.put(region, new RegionShares.RegionLoad(share.getWatts(), capacityWatts, isAdjustable));
         });
         RegionShares.rebalanceShares(loads)
-                .ifPresent(shares -> replica.append(CenterEntry.newBuilder()
+                .ifPresent(shares -> replica.appendEntry(CenterEntry.newBuilder()
                         .setRebalanceShares(RebalanceShares.newBuilder()
                                 .setEventId(event.getEventId())
                                 .setBaseRevision(event.getRevision())

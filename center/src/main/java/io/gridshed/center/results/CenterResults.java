@@ -45,12 +45,12 @@ public final class CenterResults implements AutoCloseable {
     private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
         versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
         this.audit = audit;
-        regionClients = region -> RegionResultsClient.connect(context, region);
+        regionClients = region -> RegionResultsClient.connectToRegion(context, region);
         collector = new VersionCollector(versions, context.config().getRegionNames(), regionClients);
     }
 
     /** @param chains the state that applies the entries of {@code log} */
-    public static CenterResults start(
+    public static CenterResults startResults(
             NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
         CenterResults results = new CenterResults(context, log, chains, audit);
         var _ = results.timer.scheduleWithFixedDelay(
@@ -61,13 +61,13 @@ public final class CenterResults implements AutoCloseable {
     public List<Route> getRoutes() {
         List<Route> routes =
                 new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash));
-        routes.add(
-                Route.define("GET", ResultsClient.NEWEST_VERSIONS_PATH, Role.VIEWER, "List each event's newest result")
-                        .respondWithPage(ResultVersion.class, this::listNewestVersions));
-        routes.add(
-                Route.define("GET", ResultsClient.EVENT_VERSIONS_PATH, Role.VIEWER, "List an event's result versions")
-                        .respondWithJson(ResultResponses.Versions.class, this::listVersions));
-        routes.add(Route.define(
+        routes.add(Route.defineRoute(
+                        "GET", ResultsClient.NEWEST_VERSIONS_PATH, Role.VIEWER, "List each event's newest result")
+                .respondWithPage(ResultVersion.class, this::listNewestVersions));
+        routes.add(Route.defineRoute(
+                        "GET", ResultsClient.EVENT_VERSIONS_PATH, Role.VIEWER, "List an event's result versions")
+                .respondWithJson(ResultResponses.Versions.class, this::listVersions));
+        routes.add(Route.defineRoute(
                         "POST",
                         ResultsClient.EVENT_VERSIONS_PATH,
                         Role.DISPATCHER,
@@ -99,7 +99,7 @@ public final class CenterResults implements AutoCloseable {
     private Page<ResultVersion> listNewestVersions(Request request) {
         PageRequest page = request.getPageRequest();
         versions.log().awaitBarrier();
-        return Page.collect(
+        return Page.collectPage(
                 versions.streamNewestVersions(requireNonNullElse(page.cursor(), "")),
                 page.limit(),
                 version -> version.event().manifest().eventId(),

@@ -61,7 +61,7 @@ public final class CenterRoutes {
 
     private static List<Route> createEventRoutes(EventService events) {
         return List.of(
-                Route.define("POST", "/v1/event-previews", Role.VIEWER, "Preview an event without creating it")
+                Route.defineRoute("POST", "/v1/event-previews", Role.VIEWER, "Preview an event without creating it")
                         .acceptJson(EventRequest.class)
                         .respondWithJson(
                                 EventPreview.class,
@@ -96,13 +96,13 @@ public final class CenterRoutes {
                         "Cancel every event",
                         CancelRequest.class,
                         (request, body) -> events.cancelAllEvents(Caller.fromRequest(request), body)),
-                Route.define("GET", "/v1/events", Role.VIEWER, "List events, newest first")
+                Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> events.listEvents(
                                         request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
-                Route.define(
+                Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}",
                                 Role.VIEWER,
@@ -115,7 +115,7 @@ public final class CenterRoutes {
                                         request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
                                                 .orElse(0L)
                                                 .intValue())),
-                Route.define(
+                Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",
                                 Role.VIEWER,
@@ -131,14 +131,15 @@ public final class CenterRoutes {
 
     private static List<Route> createDeviceRoutes(DeviceService devices, DeviceImporter importer) {
         return List.of(
-                Route.define("POST", "/v1/devices", Role.ADMINISTRATOR, "Enroll and update devices from a CSV file")
+                Route.defineRoute(
+                                "POST", "/v1/devices", Role.ADMINISTRATOR, "Enroll and update devices from a CSV file")
                         .acceptStream(Route.CSV, MAX_DEVICE_FILE_BYTES)
                         .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                         .addQueryParameter("file_name", "The name that errors and the audit log use.")
                         .respondWith(
                                 new Route.Content(Route.JSON_LINES, ImportReport.class),
                                 (request, output) -> importDevices(importer, request, output)),
-                Route.define(
+                Route.defineRoute(
                                 "GET",
                                 "/v1/devices/{device_id}",
                                 Role.VIEWER,
@@ -146,7 +147,7 @@ public final class CenterRoutes {
                         .respondWithJson(
                                 DeviceDetails.class,
                                 request -> devices.getDevice(request.getPathParameter("device_id"))),
-                Route.define(
+                Route.defineRoute(
                                 "POST",
                                 "/v1/credential-exports",
                                 Role.ADMINISTRATOR,
@@ -190,10 +191,10 @@ public final class CenterRoutes {
                         "Add an exemption or an opt-out",
                         ExemptionRequest.class,
                         (request, body) -> exemptions.addExemption(Caller.fromRequest(request), body)),
-                Route.define("GET", "/v1/exemptions", Role.VIEWER, "List the exemptions and opt-outs in force")
+                Route.defineRoute("GET", "/v1/exemptions", Role.VIEWER, "List the exemptions and opt-outs in force")
                         .respondWithPage(
                                 Exemption.class, request -> exemptions.listExemptions(request.getPageRequest())),
-                Route.define(
+                Route.defineRoute(
                                 "DELETE",
                                 "/v1/exemptions/{exemption_id}",
                                 Role.ADMINISTRATOR,
@@ -210,7 +211,7 @@ public final class CenterRoutes {
                         ProgramLimits.class,
                         (request, body) -> programs.putProgram(
                                 Caller.fromRequest(request), request.getPathParameter("name"), body)),
-                Route.define("GET", "/v1/programs", Role.VIEWER, "List programs")
+                Route.defineRoute("GET", "/v1/programs", Role.VIEWER, "List programs")
                         .respondWithPage(
                                 ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
     }
@@ -218,22 +219,22 @@ public final class CenterRoutes {
     private static List<Route> createAdministrationRoutes(CenterServices services) {
         TokenService tokens = services.tokens();
         return List.of(
-                Route.define("POST", "/v1/tokens", Role.ADMINISTRATOR, "Issue a bearer token")
+                Route.defineRoute("POST", "/v1/tokens", Role.ADMINISTRATOR, "Issue a bearer token")
                         .acceptJson(TokenRequest.class)
                         .respondWithJson(
                                 TokenDetails.class,
                                 request -> tokens.issueToken(
                                         Caller.fromRequest(request), request.readJson(TokenRequest.class))),
-                Route.define("GET", "/v1/tokens", Role.ADMINISTRATOR, "List tokens")
+                Route.defineRoute("GET", "/v1/tokens", Role.ADMINISTRATOR, "List tokens")
                         .respondWithPage(TokenDetails.class, request -> tokens.listTokens(request.getPageRequest())),
-                Route.define("DELETE", "/v1/tokens/{token_id}", Role.ADMINISTRATOR, "Revoke a token")
+                Route.defineRoute("DELETE", "/v1/tokens/{token_id}", Role.ADMINISTRATOR, "Revoke a token")
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> tokens.revokeToken(
                                         Caller.fromRequest(request),
                                         request.getPrincipal().tokenId(),
                                         request.getPathParameter("token_id"))),
-                Route.define("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
+                Route.defineRoute("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
                         .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
                                 AuditEntry.class,
@@ -241,7 +242,7 @@ public final class CenterRoutes {
                                         .listEntries(
                                                 request.getPageRequest(),
                                                 request.getBooleanQueryParameter("newest_first"))),
-                Route.define("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
+                Route.defineRoute("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
                         .respondWithJson(
                                 ClusterHealth.class, _ -> services.regions().getHealth()));
     }
@@ -249,7 +250,7 @@ public final class CenterRoutes {
     /** @param listResultVersions returns, by event, a region's newest result version that the center lists */
     public static Route createRebuildRoute(
             RegionService regions, Function<String, Map<String, Integer>> listResultVersions) {
-        return Route.define(
+        return Route.defineRoute(
                         "POST",
                         "/v1/regions/{region}/rebuild",
                         Role.ADMINISTRATOR,
@@ -287,7 +288,7 @@ public final class CenterRoutes {
             String summary,
             Class<T> bodyType,
             BiFunction<Request, T, OperationResponse> change) {
-        return Route.define(method, path, role, summary)
+        return Route.defineRoute(method, path, role, summary)
                 .acceptJson(bodyType)
                 .respondWithJson(OperationResponse.class, request -> change.apply(request, request.readJson(bodyType)));
     }

@@ -19,7 +19,7 @@ public final class AuditService {
     }
 
     public Page<AuditEntry> listEntries(PageRequest page, boolean isNewestFirst) {
-        return replica.readCurrent(state -> page.readLog(
+        return replica.readCurrentState(state -> page.readLog(
                 state.getAuditLog().getLastSequence(),
                 isNewestFirst,
                 (afterSequence, maxCount) -> state.getAuditLog().listRecords(afterSequence, maxCount).stream()

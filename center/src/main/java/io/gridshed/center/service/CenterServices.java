@@ -21,7 +21,7 @@ public record CenterServices(
         AuditService audit,
         RegionService regions) {
 
-    public static CenterServices create(
+    public static CenterServices createServices(
             NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         return new CenterServices(
                 new EventService(context.config(), settings, replica, links),

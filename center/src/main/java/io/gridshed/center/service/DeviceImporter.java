@@ -64,13 +64,13 @@ public final class DeviceImporter {
         }
         try (var staged = new StagedImport(context.dataDirectory())) {
             List<String> regions = context.config().getRegionNames();
-            if (replica.readCurrent(state -> state.getOutbox().countItems(regions, Long.MAX_VALUE))
+            if (replica.readCurrentState(state -> state.getOutbox().countItems(regions, Long.MAX_VALUE))
                     > MAX_OUTBOX_ITEM_COUNT) {
                 throw ProblemType.REFUSED.createException(
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " registry changes are undelivered");
             }
-            try (CsvReader reader = CsvReader.open(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
-                staged.stageRows(reader, regions, replica.read(CenterState::getDirectory));
+            try (CsvReader reader = CsvReader.openReader(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
+                staged.stageRows(reader, regions, replica.readState(CenterState::getDirectory));
             }
             var run = new ImportRun(staged, isDryRun, listener);
             if (isDryRun) {
@@ -119,7 +119,7 @@ public final class DeviceImporter {
                 return;
             }
             // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
-            long lastSequence = replica.read(state -> state.getOutbox().getLastSequence());
+            long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             boolean isDelivered = awaitDelivery(lastSequence);
             if (conflict != null) {
                 sendReport(Outcome.UNKNOWN, conflict, lastSequence);
@@ -141,7 +141,7 @@ public final class DeviceImporter {
                 }
                 var entry = CenterEntry.newBuilder()
                         .setImportDevices(batch.get().toBuilder().setRequestId(requestId));
-                inFlight.addLast(new Append(batch.get().getDevicesCount(), replica.appendAsync(entry)));
+                inFlight.addLast(new Append(batch.get().getDevicesCount(), replica.appendEntryAsync(entry)));
             }
             for (Append append : inFlight) {
                 awaitCommit(append);
@@ -163,7 +163,7 @@ public final class DeviceImporter {
             Function<CenterState, Integer> countPending =
                     state -> state.getOutbox().countItems(regions, lastSequence);
             while (true) {
-                int pendingCount = replica.read(countPending);
+                int pendingCount = replica.readState(countPending);
                 if (pendingCount == 0) {
                     return true;
                 }
@@ -184,7 +184,7 @@ public final class DeviceImporter {
         }
 
         void sendReport(@Nullable Outcome outcome, @Nullable String detail, long lastSequence) throws IOException {
-            listener.acceptReport(replica.read(state -> new ImportReport(
+            listener.acceptReport(replica.readState(state -> new ImportReport(
                     outcome,
                     detail,
                     isDryRun,

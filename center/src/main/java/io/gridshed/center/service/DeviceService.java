@@ -52,7 +52,7 @@ public final class DeviceService {
     }
 
     public DeviceDetails getDevice(String deviceId) {
-        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         int index = getDeviceIndex(directory, deviceId);
         DeviceDirectory.Location location = directory.getLocation(index);
         DeviceDetails.Enrollment enrollment = switch (location.ownership()) {
@@ -94,7 +94,7 @@ public final class DeviceService {
         if (selectedRegion != null) {
             config.getRegion(selectedRegion);
         }
-        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         List<String> deviceIds = request.deviceIds();
         int[] indexes = deviceIds == null
                 ? IntStream.range(0, directory.getDeviceCount()).toArray()

@@ -159,7 +159,7 @@ public final class EventQuoter {
         if (scope.getSubstationsCount() + scope.getFeedersCount() == 0) {
             return new ScopeResolution(regions, Optional.empty());
         }
-        DeviceDirectory directory = replica.readCurrent(CenterState::getDirectory);
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         List<String> errors = new ArrayList<>();
         for (var field : List.of(
                 Map.entry(
@@ -198,7 +198,7 @@ public final class EventQuoter {
                 quote.getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
-                replica.read(CenterState::getDirectory)
+                replica.readState(CenterState::getDirectory)
                         .estimateHomeCount(region, scope, quote.getCandidateCount(), deviceCount));
     }
 }

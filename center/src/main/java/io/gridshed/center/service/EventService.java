@@ -97,8 +97,8 @@ public final class EventService {
     /** Lists the events, newest first. */
     public Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         long beforeNumber = page.getNumericCursor(Long.MAX_VALUE);
-        return Page.collect(
-                replica.readCurrent(state -> state.getEvents().listEvents()).reversed().stream()
+        return Page.collectPage(
+                replica.readCurrentState(state -> state.getEvents().listEvents()).reversed().stream()
                         .filter(event -> event.getEventNumber() < beforeNumber)
                         .filter(event -> !isUnfinishedOnly || EventViews.isUnfinished(event, replica.getEpochMillis())),
                 page.limit(),
@@ -122,7 +122,7 @@ public final class EventService {
     }
 
     private EventRecord getEvent(String eventId) {
-        return replica.readCurrent(state -> state.getEvents().findEvent(eventId))
+        return replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
                 .orElseThrow(() -> ProblemType.NOT_FOUND.createException("Unknown event_id: " + eventId));
     }
 

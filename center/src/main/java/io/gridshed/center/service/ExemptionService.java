@@ -43,8 +43,8 @@ public final class ExemptionService {
     /** Lists the exemptions that are neither removed nor past their end, oldest first. */
     public Page<Exemption> listExemptions(PageRequest page) {
         long afterNumber = page.getNumericCursor(0);
-        return Page.collect(
-                replica.readCurrent(state -> state.getRestrictions().listRestrictions()).stream()
+        return Page.collectPage(
+                replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream()
                         .filter(record -> record.getRestrictionNumber() > afterNumber && isInForce(record)),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),

@@ -50,8 +50,8 @@ public final class ProgramService {
 
     /** Lists the programs by name. */
     public Page<ProgramDefinition> listPrograms(PageRequest page) {
-        return Page.collect(
-                replica.readCurrent(state -> state.getPolicies().listPrograms()).stream()
+        return Page.collectPage(
+                replica.readCurrentState(state -> state.getPolicies().listPrograms()).stream()
                         .filter(program -> program.getName().compareTo(Strings.nullToEmpty(page.cursor())) > 0),
                 page.limit(),
                 Program::getName,

@@ -49,7 +49,7 @@ public final class RegionService {
         RegionLink link = links.getLink(region);
         Optional<RegionLink.Contact> contact = link.getLastContact();
         Optional<RegionStatus> status = contact.map(RegionLink.Contact::status);
-        return replica.read(state -> {
+        return replica.readState(state -> {
             RegionState regionState = status.filter(_ -> !link.isCutOff())
                     .map(present -> classifyCell(present, state.getCells().getCell(region)))
                     .orElse(RegionState.UNREACHABLE);

@@ -76,8 +76,10 @@ public final class RequestRunner {
     OperationResponse awaitDelivery(Decision decision, Duration timeout) {
         replica.awaitCondition(
                 timeout,
-                state -> DeliveryProgress.of(decision, state).pendingRegions().isEmpty());
-        DeliveryProgress progress = replica.read(state -> DeliveryProgress.of(decision, state));
+                state -> DeliveryProgress.computeProgress(decision, state)
+                        .pendingRegions()
+                        .isEmpty());
+        DeliveryProgress progress = replica.readState(state -> DeliveryProgress.computeProgress(decision, state));
         List<String> pendingRegions = progress.pendingRegions();
         if (pendingRegions.isEmpty()
                 && progress.effectiveRegions().isEmpty()
@@ -109,9 +111,9 @@ public final class RequestRunner {
 
     /** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
     private Optional<Decision> findDecision(String requestId) {
-        Optional<Decision> decision = replica.read(state -> state.findDecision(requestId));
+        Optional<Decision> decision = replica.readState(state -> state.findDecision(requestId));
         if (decision.isPresent()
-                && !replica.read(state -> DeliveryProgress.of(decision.get(), state))
+                && !replica.readState(state -> DeliveryProgress.computeProgress(decision.get(), state))
                         .pendingRegions()
                         .isEmpty()) {
             try {
@@ -127,7 +129,7 @@ public final class RequestRunner {
         try {
             setOperation.accept(request);
             return CenterReplica.parseDecision(
-                    replica.append(CenterEntry.newBuilder().setRequest(request)));
+                    replica.appendEntry(CenterEntry.newBuilder().setRequest(request)));
         } catch (LogUnavailableException | OutcomeUnknownException e) {
             // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.
             throw createUnknownOutcome(request.getRequestId(), e);

@@ -37,7 +37,7 @@ public final class TokenService {
 
     /** Tests against this node's state, without a read barrier. */
     public boolean isTokenRevoked(String tokenId) {
-        return replica.read(state -> state.getPolicies().findToken(tokenId))
+        return replica.readState(state -> state.getPolicies().findToken(tokenId))
                 .filter(TokenRecord::getIsRevoked)
                 .isPresent();
     }
@@ -66,7 +66,7 @@ public final class TokenService {
         Checks.checkName("token_id", tokenId);
         Decision decision = runner.commitRequest(caller, "revoke_token", tokenId, operation -> {
             // A token that was issued after a restored backup is valid, but has no record.
-            if (!readTokens().containsKey(tokenId) && !replica.read(CenterState::wasRestored)) {
+            if (!readTokens().containsKey(tokenId) && !replica.readState(CenterState::wasRestored)) {
                 operation.setRefusal(
                         RequestRunner.createRefusal(Refusal.Reason.REASON_NOT_FOUND, "Unknown token_id: " + tokenId));
             } else if (tokenId.equals(callerTokenId)) {
@@ -82,7 +82,7 @@ public final class TokenService {
 
     /** Lists the tokens by identifier. */
     public Page<TokenDetails> listTokens(PageRequest page) {
-        return Page.collect(
+        return Page.collectPage(
                 readTokens().tailMap(Strings.nullToEmpty(page.cursor()), false).values().stream(),
                 page.limit(),
                 TokenRecord::getTokenId,
@@ -94,7 +94,7 @@ public final class TokenService {
         TokenRecord initial = toRecord(TokenAuthority.INITIAL_ADMINISTRATOR);
         tokens.put(initial.getTokenId(), initial);
         for (TokenRecord record :
-                replica.readCurrent(state -> state.getPolicies().listTokens())) {
+                replica.readCurrentState(state -> state.getPolicies().listTokens())) {
             tokens.merge(
                     record.getTokenId(),
                     record,

@@ -91,13 +91,14 @@ final class TestCenter implements Closeable {
 
     /** @param settingsYaml the section {@code settings.openadr} */
     TestCenter(Path dataDirectory, String settingsYaml) throws IOException {
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300)
                 .createConfigOnFreePorts()
                 .withSettings("openadr", Mappers.YAML.readTree(settingsYaml));
         ClusterInitializer.initializeCluster(directory, config);
-        closer.register(RpcServer.start(config.getNode("north-1"), directory.getSecrets(), List.of(region))::close);
-        NodeContext opened = NodeContext.open(directory, "center-1");
+        closer.register(
+                RpcServer.startServer(config.getNode("north-1"), directory.getSecrets(), List.of(region))::close);
+        NodeContext opened = NodeContext.openContext(directory, "center-1");
         closer.register(opened::close);
         TimeSource clock = new TimeSource() {
             @Override
@@ -185,7 +186,8 @@ final class TestCenter implements Closeable {
     void createRecoveredEvent(String eventId) {
         services.events()
                 .createEvent(
-                        new Caller("admin", eventId), EventRequest.of(eventId, Scope.ALL, 0.5, START.plusSeconds(600)));
+                        new Caller("admin", eventId),
+                        EventRequest.createRequest(eventId, Scope.ALL, 0.5, START.plusSeconds(600)));
     }
 
     void publishResult(String eventId, ResultStage stage, long shedWh) {
@@ -267,15 +269,15 @@ final class TestCenter implements Closeable {
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
         leader = Closer.create();
-        var replica = CenterReplica.create(stateMachine, log, context.timeSource(), List.of("north"));
+        var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), List.of("north"));
         var links = new RegionLinks(context, TIMEOUT);
-        leader.register(Reconciler.start(replica, links, Duration.ofHours(1))::close);
+        leader.register(Reconciler.startReconciler(replica, links, Duration.ofHours(1))::close);
         Duration deliveryTimeout = Duration.ofMillis(100);
         var settings = new CenterSettings(
                 TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8));
-        services = CenterServices.create(context, settings, replica, links);
+        services = CenterServices.createServices(context, settings, replica, links);
         waitUntil().until(() -> services.regions().getRegionHealth("north").state() == ClusterHealth.RegionState.READY);
-        OpenAdr openAdr = OpenAdr.start(
+        OpenAdr openAdr = OpenAdr.startOpenAdr(
                 context,
                 settings,
                 replica,
@@ -283,7 +285,7 @@ final class TestCenter implements Closeable {
                 services.tokens(),
                 eventId -> versionsByEventId.getOrDefault(eventId, List.of()));
         leader.register(openAdr::close);
-        leader.register(
-                HttpServer.start(context, Map.of(), services.tokens()::isTokenRevoked, openAdr.getRoutes())::close);
+        leader.register(HttpServer.startServer(
+                context, Map.of(), services.tokens()::isTokenRevoked, openAdr.getRoutes())::close);
     }
 }

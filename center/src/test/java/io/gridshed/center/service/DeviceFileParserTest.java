@@ -64,7 +64,7 @@ class DeviceFileParserTest {
 
     private static List<DeviceRecord> parseRows(String rows) throws IOException {
         var input = new ByteArrayInputStream((HEADER + rows).getBytes(UTF_8));
-        try (CsvReader reader = CsvReader.open(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
+        try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
             var parser = new DeviceFileParser(
                     reader, List.of("north"), new CenterState(new ResultVersionChains()).getDirectory());
             List<DeviceRecord> devices = new ArrayList<>();

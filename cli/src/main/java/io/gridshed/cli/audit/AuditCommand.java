@@ -54,7 +54,7 @@ public final class AuditCommand {
 
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            List<AuditEntry> entries = client.listAll(ApiRequest.of("GET", AUDIT_PATH), AuditEntry.class);
+            List<AuditEntry> entries = client.listAll(ApiRequest.createRequest("GET", AUDIT_PATH), AuditEntry.class);
             String hash = "";
             for (AuditEntry entry : entries) {
                 if (!entry.isSuccessorOf(hash)) {

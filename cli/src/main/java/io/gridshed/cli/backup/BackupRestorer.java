@@ -45,7 +45,7 @@ final class BackupRestorer {
         this.manifest = manifest;
         this.progress = progress;
         config = cluster.readConfig();
-        stagingDirectory = cluster.resolve("restore-staging");
+        stagingDirectory = cluster.resolvePath("restore-staging");
     }
 
     void restoreSites(Set<String> sites) throws IOException {
@@ -66,7 +66,7 @@ final class BackupRestorer {
                 MoreFiles.createParentDirectories(nodeDirectory);
                 Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
             }
-            DurableFiles.syncPath(cluster.resolve("nodes"));
+            DurableFiles.syncPath(cluster.resolvePath("nodes"));
         } finally {
             DurableFiles.deleteTree(stagingDirectory);
         }

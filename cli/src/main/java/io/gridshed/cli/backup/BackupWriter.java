@@ -65,9 +65,9 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
     /** Writes a current snapshot of one of the site's logs to {@code file}. */
     void downloadArchive(String site, LogKind log, Path file) throws IOException {
         progress.println("Reading the " + log.getLogName() + " log of " + site);
-        ApiRequest request =
-                ApiRequest.of("GET", SnapshotArchives.PATH, log.getLogName()).withAttemptTimeout(SNAPSHOT_TIMEOUT);
-        try (var client = OperatorClient.connect(cluster, site);
+        ApiRequest request = ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
+                .withAttemptTimeout(SNAPSHOT_TIMEOUT);
+        try (var client = OperatorClient.connectToSite(cluster, site);
                 InputStream body = client.openResponse(request)) {
             Files.copy(body, file);
         }

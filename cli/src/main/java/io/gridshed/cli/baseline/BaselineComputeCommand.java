@@ -123,7 +123,7 @@ final class BaselineComputeCommand implements Callable<Integer> {
         List<DeviceReadings> readings = new ArrayList<>();
         table.devices().forEach((deviceId, builder) -> {
             boolean isBattery = batteryIds.contains(deviceId);
-            readings.add(builder.build(participants.size()));
+            readings.add(builder.buildReadings(participants.size()));
             participants.add(new Participant(
                     deviceId,
                     participants.size(),

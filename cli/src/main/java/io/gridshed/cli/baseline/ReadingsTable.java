@@ -24,7 +24,7 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
 
     /** A row with an empty {@code energy_wh} is a missing reading. Times without an offset are in {@code timeZone}. */
     static ReadingsTable readFile(Path file, ZoneId timeZone, Instant eventStart) throws IOException {
-        try (CsvReader reader = CsvReader.open(file, ReadingColumns.NAMES)) {
+        try (CsvReader reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
             var columns = new ReadingColumns(reader, timeZone);
             if (!reader.nextRow()) {
                 throw new InvalidInputException(file + ": the file has no readings");

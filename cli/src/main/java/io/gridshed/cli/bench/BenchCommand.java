@@ -78,7 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
         ClusterDirectory clusterDirectory = ScenarioRunner.prepareOutput(resolved, runDirectory);
         CpuSeries serverCpu;
         long heapBytes;
-        try (var deployment = LocalDeployment.start(scenario, clusterDirectory, progress);
+        try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);
                 var meter = new ServerMeter(clusterDirectory)) {
             new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress).recordHistory(runDirectory, null);
             serverCpu = meter.getCpuSeries();

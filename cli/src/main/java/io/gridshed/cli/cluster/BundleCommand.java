@@ -94,7 +94,7 @@ final class BundleCommand implements Callable<Integer> {
     }
 
     private void writeBundle(ClusterDirectory directory, String nodeId, List<Path> secretFiles) throws IOException {
-        ClusterDirectory bundle = ClusterDirectory.at(outputDirectory.resolve(nodeId));
+        ClusterDirectory bundle = ClusterDirectory.locateCluster(outputDirectory.resolve(nodeId));
         for (Path file : secretFiles) {
             Path relativePath = directory.getSecrets().directory().relativize(file);
             Path copy = bundle.getSecrets().directory().resolve(relativePath);

@@ -42,8 +42,8 @@ public final class ServerCommand implements Callable<Integer> {
         if (isSupervised) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
         }
-        NodeContext context = NodeContext.open(new ClusterDirectory(configFile), nodeId);
-        AutoCloseable node = context.node().isCenter() ? CenterNode.start(context) : RegionNode.start(context);
+        NodeContext context = NodeContext.openContext(new ClusterDirectory(configFile), nodeId);
+        AutoCloseable node = context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context);
         Logger logger = LoggerFactory.getLogger(ServerCommand.class);
         logger.info("Started node={} operator_api={}", nodeId, context.node().getOperatorUri());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));

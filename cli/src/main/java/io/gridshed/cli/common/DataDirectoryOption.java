@@ -14,6 +14,6 @@ public final class DataDirectoryOption {
     private Path path = Path.of("");
 
     public ClusterDirectory getClusterDirectory() {
-        return ClusterDirectory.at(path);
+        return ClusterDirectory.locateCluster(path);
     }
 }

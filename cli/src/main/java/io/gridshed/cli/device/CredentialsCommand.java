@@ -42,7 +42,7 @@ final class CredentialsCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
         List<String> deviceIds = selection.readDeviceIds();
-        ApiRequest request = ApiRequest.of("POST", OperatorClient.CREDENTIAL_EXPORTS_PATH)
+        ApiRequest request = ApiRequest.createRequest("POST", OperatorClient.CREDENTIAL_EXPORTS_PATH)
                 .withJson(new CredentialsRequest(region, deviceIds.isEmpty() ? null : deviceIds));
         if (outputFile == null) {
             try (var text = new InputStreamReader(client.openResponse(request), UTF_8)) {

@@ -106,7 +106,8 @@ public final class DeviceCommand {
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             var request = new DeviceListRequest(selection.readDeviceIds());
             return client.sendChange(
-                    idempotencyKey, ApiRequest.of("POST", "/v1/device-removals").withJson(request));
+                    idempotencyKey,
+                    ApiRequest.createRequest("POST", "/v1/device-removals").withJson(request));
         }
     }
 
@@ -119,7 +120,8 @@ public final class DeviceCommand {
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             var request = new DeviceListRequest(selection.readDeviceIds());
             return client.sendChange(
-                    idempotencyKey, ApiRequest.of("POST", "/v1/key-rotations").withJson(request));
+                    idempotencyKey,
+                    ApiRequest.createRequest("POST", "/v1/key-rotations").withJson(request));
         }
     }
 }

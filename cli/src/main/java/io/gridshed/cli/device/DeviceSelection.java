@@ -24,7 +24,7 @@ final class DeviceSelection {
     List<String> readDeviceIds() throws IOException {
         List<String> allIds = new ArrayList<>(deviceIds);
         if (file != null) {
-            try (CsvReader reader = CsvReader.open(file, List.of("device_id"))) {
+            try (CsvReader reader = CsvReader.openReader(file, List.of("device_id"))) {
                 CsvReader.Column deviceId = reader.getColumn("device_id");
                 while (reader.nextRow()) {
                     if (allIds.size() >= Checks.MAX_ID_COUNT) {

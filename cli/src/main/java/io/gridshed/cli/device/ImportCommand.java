@@ -50,7 +50,7 @@ final class ImportCommand extends OperatorCommand {
                     .addField("Ignored columns", report.ignoredColumns())
                     .addField("PENDING in", report.pendingRegions());
             report.rowCountByRegion().forEach((region, rowCount) -> table.addField("Rows in " + region, rowCount));
-            table.print(out);
+            table.printTable(out);
         });
         return ChangeCommand.getExitStatus(requireNonNull(report.outcome()));
     }

@@ -46,7 +46,7 @@ final class ShowCommand extends OperatorCommand {
         DeviceDetails.Live live = device.live();
         if (live == null) {
             fields.addField("Live state", "unknown: the region is unreachable or has not received the device")
-                    .print(out);
+                    .printTable(out);
             return;
         }
         fields.addField("Desired state", live.isCurtailment() ? "curtailed by " + live.eventId() : "released")
@@ -64,7 +64,7 @@ final class ShowCommand extends OperatorCommand {
                             .filter(Objects::nonNull)
                             .toList());
         }
-        fields.print(out);
+        fields.printTable(out);
         if (!live.commands().isEmpty()) {
             out.println();
             var table = new TextTable(List.of("TIME", "SEQUENCE", "EVENT", "ACTION", "CAUSE"));
@@ -75,7 +75,7 @@ final class ShowCommand extends OperatorCommand {
                             command.eventId(),
                             command.isCurtailment() ? "curtail" : "release",
                             command.cause()));
-            table.print(out);
+            table.printTable(out);
         }
     }
 }

@@ -31,7 +31,7 @@ final class EventText {
                 .addField("Hard end", preview.hardEnd())
                 .addField("UNREACHABLE", preview.unreachableRegions())
                 .addField("Needs --confirm", preview.warnings())
-                .print(out);
+                .printTable(out);
         out.println();
         var table = new TextTable(
                 List.of("REGION", "SHARE_MW", "CAPACITY_MW", "CANDIDATES", "NEEDED", "LOCAL_HARD_END", "MW_BY_HOUR"));
@@ -45,7 +45,7 @@ final class EventText {
                     LOCAL_TIME.format(preview.hardEnd().atZone(region.timeZone())),
                     region.hourlyCapacityMw());
         }
-        table.print(out);
+        table.printTable(out);
         if (preview.regions().stream().anyMatch(region -> region.unmeasuredFraction() > MAXIMUM_UNMEASURED_FRACTION)) {
             out.println();
             out.println("No earlier event has measured part of this forecast, so the capacity may be off by half.");
@@ -66,7 +66,7 @@ final class EventText {
                 .addField("Hard end", event.hardEnd())
                 .addField("PENDING in", status.pendingRegions())
                 .addField("UNREACHABLE", status.unreachableRegions())
-                .print(out);
+                .printTable(out);
         out.println();
         var table = new TextTable(List.of(
                 "REGION",
@@ -97,7 +97,7 @@ final class EventText {
         status.unreachableRegions()
                 .forEach(region ->
                         table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
-        table.print(out);
+        table.printTable(out);
     }
 
     static void printRounds(EventStatus status, PrintWriter out) {
@@ -117,6 +117,6 @@ final class EventText {
                         round.releasedCount());
             }
         }
-        table.print(out);
+        table.printTable(out);
     }
 }

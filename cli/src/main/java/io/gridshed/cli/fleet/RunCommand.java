@@ -111,8 +111,8 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private Path fetchCredentials(Population population, ClusterDirectory directory) throws IOException {
-        Path workDirectory = Files.createDirectories(directory.resolve("fleet"));
-        try (var client = OperatorClient.connect(directory, ClusterConfig.CENTER)) {
+        Path workDirectory = Files.createDirectories(directory.resolvePath("fleet"));
+        try (var client = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
             return shouldEnroll
                     ? Enrollment.enrollFleet(population, client, workDirectory, this::printProgress)
                     : Enrollment.exportCredentials(client, workDirectory);

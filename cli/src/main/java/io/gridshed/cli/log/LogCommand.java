@@ -46,7 +46,7 @@ public final class LogCommand {
         config.checkSite(site);
         List<NodeConfig> nodes = config.getSiteNodes(site);
         getErr().println("Waiting for the new members to catch up");
-        ApiRequest request = ApiRequest.of("PUT", LogRoutes.MEMBERS_PATH)
+        ApiRequest request = ApiRequest.createRequest("PUT", LogRoutes.MEMBERS_PATH)
                 .withJson(new LogRoutes.MembersRequest(nodes))
                 .withAttemptTimeout(MEMBERSHIP_CHANGE_TIMEOUT);
         return sendRequest(
@@ -65,7 +65,7 @@ public final class LogCommand {
         return sendRequest(
                 directory,
                 List.of(directory.readConfig().getNode(nodeId)),
-                ApiRequest.of("POST", LogRoutes.LEADERSHIP_TRANSFER_PATH),
+                ApiRequest.createRequest("POST", LogRoutes.LEADERSHIP_TRANSFER_PATH),
                 nodeId + " leads no log.");
     }
 
@@ -95,8 +95,8 @@ public final class LogCommand {
     }
 
     private int sendRequest(ClusterDirectory directory, List<NodeConfig> nodes, ApiRequest request, String result) {
-        try (var client = OperatorClient.connect(directory, nodes, OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
-            client.send(request, LogRoutes.Members.class);
+        try (var client = OperatorClient.connectToSite(directory, nodes, OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
+            client.sendRequest(request, LogRoutes.Members.class);
             getOut().println(result);
             return ExitStatus.SUCCESS;
         } catch (ProblemException e) {

@@ -44,7 +44,7 @@ public abstract class ChangeCommand extends OperatorCommand {
                     .addField("PENDING in", response.pendingRegions())
                     .addField("REFUSED in", response.refusedRegions())
                     .addField("Idempotency key", response.requestId())
-                    .print(out);
+                    .printTable(out);
         });
         return getExitStatus(response.outcome());
     }

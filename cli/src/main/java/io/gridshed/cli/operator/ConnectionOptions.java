@@ -50,7 +50,7 @@ public final class ConnectionOptions {
             description = "A file with a bearer token (default: GRIDSHED_TOKEN_FILE, or secrets/admin.token).")
     private @Nullable Path tokenFile;
 
-    public OperatorClient connect() {
+    public OperatorClient createClient() {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterSecrets secrets = directory.getSecrets();
         return new OperatorClient(

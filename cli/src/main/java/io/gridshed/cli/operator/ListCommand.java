@@ -23,11 +23,11 @@ public abstract class ListCommand<T> extends OperatorCommand {
 
     @Override
     protected final int runCommand(OperatorClient client) throws IOException {
-        List<T> items = client.listAll(ApiRequest.of("GET", path), itemType);
+        List<T> items = client.listAll(ApiRequest.createRequest("GET", path), itemType);
         printResult(items, out -> {
             var table = new TextTable(headings);
             items.forEach(item -> addRow(table, item));
-            table.print(out);
+            table.printTable(out);
         });
         return ExitStatus.SUCCESS;
     }

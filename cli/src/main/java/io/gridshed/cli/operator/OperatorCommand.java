@@ -32,7 +32,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
-        try (OperatorClient client = connection.connect()) {
+        try (OperatorClient client = connection.createClient()) {
             return runCommand(client);
         } catch (ProblemException e) {
             getErr().println("gridshed: " + e.getMessage());

@@ -40,7 +40,7 @@ public final class TextTable {
         return isAbsent ? this : addRow(name + ":", value);
     }
 
-    public void print(PrintWriter out) {
+    public void printTable(PrintWriter out) {
         int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
         for (List<String> row : rows) {
             for (int column = 0; column < row.size(); column++) {

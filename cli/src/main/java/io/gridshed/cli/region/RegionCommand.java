@@ -64,8 +64,8 @@ public final class RegionCommand {
                             region.lastContact());
                     details.addField(region.region(), region.detail());
                 }
-                table.print(out);
-                details.print(out);
+                table.printTable(out);
+                details.printTable(out);
             });
             boolean isReady =
                     health.regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY);
@@ -124,7 +124,7 @@ public final class RegionCommand {
                     "Stop and erase every node of the previous cell, then pass --old-nodes-retired");
             return client.sendChange(
                     idempotencyKey,
-                    ApiRequest.of("POST", "/v1/regions/{}/rebuild", region)
+                    ApiRequest.createRequest("POST", "/v1/regions/{}/rebuild", region)
                             .withQuery("exemptions_reconciled", areExemptionsReconciled));
         }
     }

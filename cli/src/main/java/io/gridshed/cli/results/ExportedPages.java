@@ -50,7 +50,7 @@ final class ExportedPages implements Closeable {
 
         Cursor(Path file, List<String> columnNames, Closer closer) throws IOException {
             this.file = file;
-            reader = closer.register(CsvReader.open(file, columnNames));
+            reader = closer.register(CsvReader.openReader(file, columnNames));
             columns = columnNames.stream().map(reader::getColumn).toList();
             advanceRow();
         }
@@ -194,7 +194,7 @@ final class ExportedPages implements Closeable {
             }
             builder.acceptReading((int) offset, (int) wattHours, flags);
         }
-        DeviceReadings readings = builder.build(row.participant().deviceIndex());
+        DeviceReadings readings = builder.buildReadings(row.participant().deviceIndex());
         if (!readings.computeInputHash().equals(row.inputHash())) {
             throw new AuditFinding(
                     cursor.describeLines(firstLineNumber),

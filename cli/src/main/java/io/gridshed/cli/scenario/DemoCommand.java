@@ -92,13 +92,13 @@ public final class DemoCommand implements Callable<Integer> {
     private int runDemo(ScenarioFiles.Resolved resolved, Path outputDirectory, PrintWriter output)
             throws IOException, InterruptedException {
         ClusterDirectory directory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
-        try (var deployment = LocalDeployment.start(resolved.scenario(), directory, output::println)) {
+        try (var deployment = LocalDeployment.startDeployment(resolved.scenario(), directory, output::println)) {
             var runner = new ScenarioRunner(resolved.scenario(), deployment, Shard.WHOLE_FLEET, output::println);
             runner.recordHistory(outputDirectory, /* startTime= */ null);
             int exitStatus =
                     RunSummary.printSummary(RunResult.evaluateHistory(outputDirectory, output::println), output);
             if (isKept) {
-                try (var history = HistoryWriter.create(outputDirectory.resolve("kept-fleet"));
+                try (var history = HistoryWriter.createWriter(outputDirectory.resolve("kept-fleet"));
                         var _ = runner.startFleet(/* shouldEnroll= */ false, history)) {
                     output.println();
                     ClusterAccess.printAccess(output, directory);

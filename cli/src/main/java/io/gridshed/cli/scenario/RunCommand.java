@@ -81,8 +81,8 @@ final class RunCommand implements Callable<Integer> {
         checkShard();
         ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
         try (Deployment deployment = dataDirectory == null
-                ? LocalDeployment.start(resolved.scenario(), localDirectory, progress)
-                : new ExistingDeployment(resolved.scenario(), ClusterDirectory.at(dataDirectory))) {
+                ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
+                : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
             new ScenarioRunner(resolved.scenario(), deployment, shard, progress)
                     .recordHistory(outputDirectory, startTime);
         }

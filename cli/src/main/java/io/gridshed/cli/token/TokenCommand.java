@@ -76,7 +76,7 @@ public final class TokenCommand {
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            return client.sendChange(idempotencyKey, ApiRequest.of("DELETE", "/v1/tokens/{}", tokenId));
+            return client.sendChange(idempotencyKey, ApiRequest.createRequest("DELETE", "/v1/tokens/{}", tokenId));
         }
     }
 }

@@ -32,7 +32,7 @@ class DeploymentCommandsTest {
 
     @BeforeEach
     void initializeCluster() {
-        cluster = ClusterDirectory.at(directory.resolve("admin"));
+        cluster = ClusterDirectory.locateCluster(directory.resolve("admin"));
         assertThat(runCli("cluster init --hosts center=a,b,c --hosts north=a,d,e"))
                 .isZero();
     }

@@ -59,7 +59,7 @@ final class ConsoleCluster implements Closeable {
 
     ConsoleCluster(Path dataDirectory) throws IOException {
         this.dataDirectory = dataDirectory;
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         ObjectNode document = Mappers.YAML.readValue(
                 Resources.toByteArray(ConsoleCluster.class.getResource("console.yaml")), ObjectNode.class);
         scenario = ScenarioFiles.resolveScenario(document, ScenarioFiles.Overrides.NONE)
@@ -74,7 +74,9 @@ final class ConsoleCluster implements Closeable {
                 ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts()));
         ClusterInitializer.initializeCluster(directory, config);
         servers = new FaultyCluster(
-                directory, config, ServerNetwork.start(config, directory.resolve("hosts"), (_, _) -> Duration.ZERO));
+                directory,
+                config,
+                ServerNetwork.startNetwork(config, directory.resolvePath("hosts"), (_, _) -> Duration.ZERO));
         closer.register(servers::close);
         for (String nodeId : config.getNodeIds()) {
             servers.startNode(nodeId);
@@ -82,13 +84,13 @@ final class ConsoleCluster implements Closeable {
         try (var monitor = new ClusterMonitor(directory, config)) {
             monitor.waitUntilReady(servers.getProcesses(), _ -> {});
         }
-        center = OperatorClient.connect(directory, ClusterConfig.CENTER);
+        center = OperatorClient.connectToSite(directory, ClusterConfig.CENTER);
         closer.register(center::close);
     }
 
     /** Enrolls and starts the fleet. Each of {@code miskeyedDeviceIds} gets the key of {@code keyOwnerId}. */
     void startFleet(List<String> miskeyedDeviceIds, String keyOwnerId) throws IOException {
-        Path credentials = Enrollment.enrollFleet(population, center, directory.resolve("fleet"), _ -> {});
+        Path credentials = Enrollment.enrollFleet(population, center, directory.resolvePath("fleet"), _ -> {});
         List<String> lines = Files.readAllLines(credentials);
         Map<String, String> keys = lines.stream()
                 .map(Splitter.on(',')::splitToList)

@@ -66,7 +66,7 @@ class CheckCommandTest {
 
     /** Writes two devices, each in its own file, that apply releases with the given indexes. */
     private void writeHistory(long... indexes) throws IOException {
-        try (var history = HistoryWriter.create(directory);
+        try (var history = HistoryWriter.createWriter(directory);
                 var devices = history.createDeviceTable()) {
             history.appendRecord(HistoryFile.RUN, new RunRecord(RunRecord.FORMAT_VERSION, "test", 1, 2, 0, 10, 60));
             for (int device = 0; device < 2; device++) {

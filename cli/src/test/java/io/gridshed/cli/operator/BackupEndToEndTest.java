@@ -156,8 +156,8 @@ class BackupEndToEndTest {
 
     /** The gateway answers a device only after a read barrier. */
     private void checkGatewayHasNoBarrier(String region) throws IOException {
-        try (var context = NodeContext.open(cluster.directory, region + "-1");
-                var control = RegionControl.start(context, new DeviceObservations())) {
+        try (var context = NodeContext.openContext(cluster.directory, region + "-1");
+                var control = RegionControl.startControl(context, new DeviceObservations())) {
             assertThat(control.getLog().awaitReady()).succeedsWithin(InProcessCluster.TIMEOUT);
             assertThat(control.startReadBarrier())
                     .failsWithin(InProcessCluster.TIMEOUT)

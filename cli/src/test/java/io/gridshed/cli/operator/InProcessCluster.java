@@ -53,7 +53,7 @@ public final class InProcessCluster implements Closeable {
 
     public InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS) throws IOException {
         this.dataDirectory = dataDirectory;
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig layout =
                 new ClusterLayout(regions, ZoneOffset.UTC, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
         // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
@@ -74,10 +74,12 @@ public final class InProcessCluster implements Closeable {
     void startSite(String site) throws IOException {
         Closer closer = Closer.create();
         nodes.put(site, closer);
-        NodeContext context = NodeContext.open(directory, site + "-1");
+        NodeContext context = NodeContext.openContext(directory, site + "-1");
         closer.register(context::close);
         closer.register(
-                context.node().isCenter() ? CenterNode.start(context)::close : RegionNode.start(context)::close);
+                context.node().isCenter()
+                        ? CenterNode.startNode(context)::close
+                        : RegionNode.startNode(context)::close);
     }
 
     void stopSite(String site) throws IOException {

@@ -47,9 +47,11 @@ class LogAuditEndToEndTest {
 
     /** The only voter cannot hand its leadership over, so this sends one attempt instead of the command's many. */
     private static void requestLeadershipTransfer(InProcessCluster cluster, String site) {
-        try (var client = OperatorClient.connect(cluster.directory, cluster.config.getSiteNodes(site), Duration.ZERO)) {
-            assertThatThrownBy(() -> client.send(
-                            ApiRequest.of("POST", LogRoutes.LEADERSHIP_TRANSFER_PATH), LogRoutes.Members.class))
+        try (var client =
+                OperatorClient.connectToSite(cluster.directory, cluster.config.getSiteNodes(site), Duration.ZERO)) {
+            assertThatThrownBy(() -> client.sendRequest(
+                            ApiRequest.createRequest("POST", LogRoutes.LEADERSHIP_TRANSFER_PATH),
+                            LogRoutes.Members.class))
                     .hasMessageContaining("No other voter");
         }
     }

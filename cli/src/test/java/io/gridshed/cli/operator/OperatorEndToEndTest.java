@@ -102,10 +102,12 @@ class OperatorEndToEndTest {
     void exportsEveryMetricThatAnAlertRuleUses() throws IOException {
         var metrics = new StringBuilder();
         for (String site : List.of(ClusterConfig.CENTER, "north")) {
-            try (var client = OperatorClient.connect(cluster.directory, site)) {
+            try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
                 client.getNode();
                 metrics.append(new String(
-                        client.openResponse(ApiRequest.of("GET", "/metrics")).readAllBytes(), StandardCharsets.UTF_8));
+                        client.openResponse(ApiRequest.createRequest("GET", "/metrics"))
+                                .readAllBytes(),
+                        StandardCharsets.UTF_8));
             }
         }
         List<String> names = Pattern.compile("\\b(gridshed|jvm|process|disk)_\\w+")
@@ -140,7 +142,7 @@ class OperatorEndToEndTest {
         cluster.runForJson("event cancel-all");
 
         assertThat(cluster.runForJson("event list").findValuesAsText("state")).containsOnly("cancelled");
-        try (var client = OperatorClient.connect(cluster.directory, ClusterConfig.CENTER)) {
+        try (var client = OperatorClient.connectToSite(cluster.directory, ClusterConfig.CENTER)) {
             Page<EventSummary> page = client.listEvents(new PageRequest(null, 1));
             assertThat(page.items().getFirst().eventId()).isEqualTo("second");
             assertThat(client.listEvents(new PageRequest(page.nextCursor(), 1))
@@ -155,16 +157,16 @@ class OperatorEndToEndTest {
     @ValueSource(strings = {"center", "north"})
     void listsAnEventAsUnfinishedUntilItIsCancelled(String site) throws IOException {
         String eventId = "unfinished-" + site;
-        var request = ApiRequest.of("GET", "/v1/events").withQuery("unfinished_only", true);
-        try (var client = OperatorClient.connect(cluster.directory, site)) {
+        var request = ApiRequest.createRequest("GET", "/v1/events").withQuery("unfinished_only", true);
+        try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
             cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id", eventId);
-            assertThat(client.send(request, JsonNode.class).findValuesAsText("event_id"))
+            assertThat(client.sendRequest(request, JsonNode.class).findValuesAsText("event_id"))
                     .contains(eventId);
 
             cluster.runForJson("event cancel", eventId);
 
             await().atMost(InProcessCluster.TIMEOUT)
-                    .until(() -> !client.send(request, JsonNode.class)
+                    .until(() -> !client.sendRequest(request, JsonNode.class)
                             .findValuesAsText("event_id")
                             .contains(eventId));
         }
@@ -408,7 +410,7 @@ class OperatorEndToEndTest {
                     continue;
                 }
                 Role role = Role.valueOf(roleName.toUpperCase(Locale.ROOT));
-                var request = ApiRequest.of(
+                var request = ApiRequest.createRequest(
                         operation.getKey().toUpperCase(Locale.ROOT),
                         path.getKey().replaceAll("\\{\\w+}", "1"));
                 if (role == Role.VIEWER && !request.method().equals("GET")) {
@@ -437,8 +439,8 @@ class OperatorEndToEndTest {
     }
 
     private JsonNode fetchOpenApi(String site) {
-        try (var client = OperatorClient.connect(cluster.directory, site)) {
-            return client.send(ApiRequest.of("GET", "/v1/openapi.json"), JsonNode.class);
+        try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
+            return client.sendRequest(ApiRequest.createRequest("GET", "/v1/openapi.json"), JsonNode.class);
         }
     }
 

@@ -62,22 +62,22 @@ class ReadingsCommandTest {
         ClusterConfig config =
                 new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
         ClusterInitializer.initializeCluster(cluster, config);
-        NodeContext region = NodeContext.open(
+        NodeContext region = NodeContext.openContext(
                 cluster, config.getSiteNodes("north").getFirst().id());
         CLOSER.register(region::close);
-        control = RegionControl.start(region, new DeviceObservations());
+        control = RegionControl.startControl(region, new DeviceObservations());
         CLOSER.register(control::close);
-        ResultStore results = ResultStore.open(region);
-        readings = RegionReadings.start(region, control, results, results);
+        ResultStore results = ResultStore.openStore(region);
+        readings = RegionReadings.startReadings(region, control, results, results);
         CLOSER.register(readings::close);
         List<BindableService> services =
                 new ArrayList<>(control.createServices(_ -> CapacityQuote.getDefaultInstance()));
         services.add(readings.getService());
-        CLOSER.register(RpcServer.start(region.node(), region.secrets(), services)::close);
-        NodeContext center = NodeContext.open(
+        CLOSER.register(RpcServer.startServer(region.node(), region.secrets(), services)::close);
+        NodeContext center = NodeContext.openContext(
                 cluster, config.getSiteNodes(ClusterConfig.CENTER).getFirst().id());
         CLOSER.register(center::close);
-        CLOSER.register(CenterNode.start(center)::close);
+        CLOSER.register(CenterNode.startNode(center)::close);
 
         String devices =
                 "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\n";
@@ -175,7 +175,7 @@ class ReadingsCommandTest {
         int device = control.getState().getRegistry().findDeviceIndex(deviceId);
         long cut = readings.getResultsLog().readBarrier().join();
         ReadingBlock block = readings.getSource()
-                .read(new ReadingQuery(
+                .readBlock(new ReadingQuery(
                         cut,
                         device,
                         device + 1,

@@ -52,7 +52,7 @@ final class ResultCluster implements AutoCloseable {
 
     ResultCluster(Path dataDirectory, String... regionNames) throws IOException {
         this.dataDirectory = Files.createDirectories(dataDirectory);
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig config = new ClusterLayout(List.of(regionNames), ZoneOffset.UTC, 1, 1, 0, 3600)
                 .createConfigOnFreePorts()
                 .withSettings(
@@ -75,7 +75,7 @@ final class ResultCluster implements AutoCloseable {
             startRegion(name);
         }
         startCenter(List.of(regionNames));
-        OperatorClient operatorClient = OperatorClient.connect(directory, ClusterConfig.CENTER);
+        OperatorClient operatorClient = OperatorClient.connectToSite(directory, ClusterConfig.CENTER);
         closer.register(operatorClient::close);
         client = new ResultsClient(operatorClient);
     }
@@ -136,28 +136,29 @@ final class ResultCluster implements AutoCloseable {
         NodeContext context = openContext(name);
         Closer regionCloser = closer.register(Closer.create());
         closersByRegion.put(name, regionCloser);
-        SimulatedRegion region = new SimulatedRegion(name, ResultStore.open(context));
+        SimulatedRegion region = new SimulatedRegion(name, ResultStore.openStore(context));
         regions.add(region);
-        RegionResults results = RegionResults.start(context, region, region, region.log, region.store);
+        RegionResults results = RegionResults.startResults(context, region, region, region.log, region.store);
         regionCloser.register(results::close);
-        regionCloser.register(RpcServer.start(context.node(), context.secrets(), List.of(results.getService()))::close);
-        regionCloser.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
+        regionCloser.register(
+                RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
+        regionCloser.register(HttpServer.startServer(context, Map.of(), _ -> false, results.getRoutes())::close);
     }
 
     private void startCenter(List<String> regionNames) {
         NodeContext context = openContext(ClusterConfig.CENTER);
         ResultVersionChains chains = new ResultVersionChains();
-        CenterResults results = CenterResults.start(
+        CenterResults results = CenterResults.startResults(
                 context,
                 new MemoryVersionLog(chains, regionNames),
                 chains,
                 (_, action, arguments) -> auditEntries.add(action + " " + arguments));
         closer.register(results::close);
-        closer.register(HttpServer.start(context, Map.of(), _ -> false, results.getRoutes())::close);
+        closer.register(HttpServer.startServer(context, Map.of(), _ -> false, results.getRoutes())::close);
     }
 
     private NodeContext openContext(String site) {
-        NodeContext context = NodeContext.open(directory, site + "-1");
+        NodeContext context = NodeContext.openContext(directory, site + "-1");
         closer.register(context::close);
         return context;
     }

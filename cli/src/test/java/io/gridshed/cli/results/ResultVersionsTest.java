@@ -145,9 +145,9 @@ class ResultVersionsTest {
         cluster.client.requestVersion("E1");
         for (int wattHours = 1; wattHours <= 3; wattHours++) {
             north.addReadings(List.of(new Reading(DEVICE, 0, wattHours, Kind.CORRECTION)));
-            try (OperatorClient region = OperatorClient.connect(cluster.directory, "north")) {
-                region.send(
-                        ApiRequest.of("POST", "/v1/events/E1/results/regions/north/versions")
+            try (OperatorClient region = OperatorClient.connectToSite(cluster.directory, "north")) {
+                region.sendRequest(
+                        ApiRequest.createRequest("POST", "/v1/events/E1/results/regions/north/versions")
                                 .withJson(ResultRequest.DEFAULT),
                         ResultResponses.RegionalVersions.class);
             }

@@ -156,7 +156,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
                 .setAddPart(AddPart.newBuilder().setAttemptId(-1))
                 .build()
                 .toByteArray();
-        long logIndex = log.append(placeholder).join().index();
+        long logIndex = log.appendEntry(placeholder).join().index();
         batch.forEach(reading -> readings.add(new LoggedReading(logIndex, reading)));
     }
 
@@ -176,7 +176,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     }
 
     @Override
-    public synchronized ReadingBlock read(ReadingQuery query) {
+    public synchronized ReadingBlock readBlock(ReadingQuery query) {
         ReadingBlock block = new ReadingBlock(query, getIntervalSeconds());
         for (LoggedReading logged : readings) {
             Reading reading = logged.reading;

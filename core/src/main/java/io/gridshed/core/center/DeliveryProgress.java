@@ -13,7 +13,7 @@ import java.util.TreeSet;
  */
 public record DeliveryProgress(
         List<String> effectiveRegions, List<String> pendingRegions, List<String> refusedRegions) {
-    public static DeliveryProgress of(Decision decision, CenterState state) {
+    public static DeliveryProgress computeProgress(Decision decision, CenterState state) {
         Set<String> effective = new TreeSet<>(decision.getRegistryRegionsList());
         Set<String> pending =
                 effective.isEmpty() ? new TreeSet<>() : state.getOutbox().findPendingRegions(decision.getRequestId());

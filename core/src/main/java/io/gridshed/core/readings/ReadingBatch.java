@@ -22,7 +22,7 @@ public final class ReadingBatch {
     /** Receives the chunks of a batch. */
     @FunctionalInterface
     public interface ChunkConsumer {
-        void accept(int deviceIndex, byte[] bytes, int offset, int length);
+        void acceptChunk(int deviceIndex, byte[] bytes, int offset, int length);
     }
 
     /** Returns whether a chunk of {@code length} bytes still fits. */
@@ -30,12 +30,12 @@ public final class ReadingBatch {
         return buffer.position() + CHUNK_HEADER_BYTES + length <= MAX_BYTES;
     }
 
-    public void add(int deviceIndex, ReadingChunk chunk) {
-        add(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length);
+    public void addChunk(int deviceIndex, ReadingChunk chunk) {
+        addChunk(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length);
     }
 
     /** Copies one encoded {@code ReadingChunk}, which the caller has validated, from {@code bytes}. */
-    public void add(int deviceIndex, byte[] bytes, int offset, int length) {
+    public void addChunk(int deviceIndex, byte[] bytes, int offset, int length) {
         checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
         checkArgument(length <= MAX_CHUNK_BYTES && hasRoomFor(length), "A chunk of length=%s does not fit", length);
         if (buffer.remaining() < CHUNK_HEADER_BYTES + length) {
@@ -73,7 +73,7 @@ public final class ReadingBatch {
         while (packed.hasRemaining()) {
             int deviceIndex = packed.getInt();
             int length = packed.getShort();
-            consumer.accept(deviceIndex, packed.array(), packed.arrayOffset() + packed.position(), length);
+            consumer.acceptChunk(deviceIndex, packed.array(), packed.arrayOffset() + packed.position(), length);
             packed.position(packed.position() + length);
         }
     }

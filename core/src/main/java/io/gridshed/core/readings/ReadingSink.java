@@ -38,7 +38,7 @@ public interface ReadingSink {
      *     It fails if the queue of {@code priority} is full or the log is unavailable. It completes on a thread of the
      *     log, so dependent stages must not block.
      */
-    CompletableFuture<Void> submit(ReadingBatch batch, Priority priority);
+    CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority);
 
     /**
      * Returns how many more bytes of backlog this node can take now: what the log drains in a short time at its

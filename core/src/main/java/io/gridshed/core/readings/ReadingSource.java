@@ -12,7 +12,7 @@ public interface ReadingSource {
      *
      * @throws ReadingsExpiredException if retention has removed part of the time range
      */
-    ReadingBlock read(ReadingQuery query);
+    ReadingBlock readBlock(ReadingQuery query);
 
     /**
      * Returns an upper bound on the index of the last applied entry that stored a reading or correction from

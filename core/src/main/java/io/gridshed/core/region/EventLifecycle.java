@@ -28,7 +28,7 @@ final class EventLifecycle {
         if (spec.getIsCancelled()) {
             cancelEvent(spec, false);
         } else if (tracked == null) {
-            data.events.putEvent(TrackedEvent.create(
+            data.events.putEvent(TrackedEvent.createEvent(
                     createRunningRevision(spec),
                     createSchedule(spec, context.timeMillis()).build()));
         } else if (tracked.event().isRunning()
@@ -48,7 +48,7 @@ final class EventLifecycle {
                     EventPhase.EVENT_PHASE_FINISHED,
                     context.timeMillis(),
                     isLocal);
-            data.events.putEvent(TrackedEvent.create(tombstone, EventSchedule.getDefaultInstance()));
+            data.events.putEvent(TrackedEvent.createEvent(tombstone, EventSchedule.getDefaultInstance()));
             return;
         }
         RegionEvent event = tracked.event();

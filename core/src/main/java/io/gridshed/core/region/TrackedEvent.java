@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param limitCohorts the selected devices that have a duration limit, by the time at which they reach it
  */
 record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMap<Long, RoaringBitmap> limitCohorts) {
-    static TrackedEvent create(EventRevision revision, EventSchedule schedule) {
+    static TrackedEvent createEvent(EventRevision revision, EventSchedule schedule) {
         var event = new RegionEvent(
                 ImmutableList.of(revision),
                 ImmutableList.of(),

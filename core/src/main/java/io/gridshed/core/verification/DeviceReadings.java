@@ -38,7 +38,7 @@ public record DeviceReadings(int deviceIndex, int[] intervalOffsets, int[] energ
             flags.add(readingFlags);
         }
 
-        public DeviceReadings build(int deviceIndex) {
+        public DeviceReadings buildReadings(int deviceIndex) {
             return new DeviceReadings(
                     deviceIndex, intervalOffsets.toIntArray(), energyWh.toIntArray(), flags.toIntArray());
         }

@@ -106,7 +106,7 @@ final class PageVerifier {
         DeviceReadings.Builder inputs = new DeviceReadings.Builder();
         readings.forEachInput(inputs);
         return new Verifier.Explanation(
-                createRow(participant, estimate, flags), inputs.build(participant.deviceIndex()), baselineWh);
+                createRow(participant, estimate, flags), inputs.buildReadings(participant.deviceIndex()), baselineWh);
     }
 
     /** Also leaves the device's readings in {@link #eventDayValues}. */

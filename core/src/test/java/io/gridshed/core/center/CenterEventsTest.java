@@ -51,12 +51,12 @@ class CenterEventsTest {
     void keepsARefusalWhenTheRequestIsReplayedAfterTheRegionReturns() {
         CreateEvent.Builder creation = createEvent(100).addUnreachableRegions("west");
         creation.getEventBuilder().addAllNamedRegions(CenterFixture.REGIONS);
-        Decision refusal =
-                center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(creation));
+        Decision refusal = center.submitRequest(
+                OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(creation));
         center.restoreFromSnapshot();
 
-        Decision replay =
-                center.submit(OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(createEvent(100)));
+        Decision replay = center.submitRequest(
+                OperatorRequest.newBuilder().setRequestId("key").setCreateEvent(createEvent(100)));
 
         assertThat(refusal.getRefusedRegionsList()).containsExactly("west");
         assertThat(replay).isEqualTo(refusal).matches(Decision::hasRefusal);
@@ -139,7 +139,7 @@ class CenterEventsTest {
         center.deliverEvents("north", "south");
 
         Decision cancel =
-                center.submit(OperatorRequest.newBuilder().setCancelEvents(CancelEvents.getDefaultInstance()));
+                center.submitRequest(OperatorRequest.newBuilder().setCancelEvents(CancelEvents.getDefaultInstance()));
         center.deliverEvents("north", "south");
 
         assertThat(center.getProgress(amendment))
@@ -211,11 +211,11 @@ class CenterEventsTest {
     }
 
     private Decision submitCreation(CreateEvent.Builder creation) {
-        return center.submit(OperatorRequest.newBuilder().setCreateEvent(creation));
+        return center.submitRequest(OperatorRequest.newBuilder().setCreateEvent(creation));
     }
 
     private Decision amendTarget(long targetWatts) {
-        return center.submit(OperatorRequest.newBuilder()
+        return center.submitRequest(OperatorRequest.newBuilder()
                 .setAmendEvent(AmendEvent.newBuilder()
                         .setEventId("E1")
                         .setTargetWatts(targetWatts)
@@ -223,7 +223,7 @@ class CenterEventsTest {
     }
 
     private Decision cancelEvent(long rampMillis) {
-        return center.submit(OperatorRequest.newBuilder()
+        return center.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
     }
 
@@ -234,7 +234,7 @@ class CenterEventsTest {
     }
 
     private void rebalanceShares(int baseRevision, long northWatts, long southWatts) {
-        center.apply(CenterEntry.newBuilder()
+        center.applyEntry(CenterEntry.newBuilder()
                 .setRebalanceShares(RebalanceShares.newBuilder()
                         .setEventId("E1")
                         .setBaseRevision(baseRevision)

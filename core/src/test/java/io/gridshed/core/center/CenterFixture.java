@@ -41,7 +41,7 @@ final class CenterFixture {
 
     CenterFixture() {
         for (String region : REGIONS) {
-            apply(CenterEntry.newBuilder().setRegisterCell(createCell(region, region + "-cell")));
+            applyEntry(CenterEntry.newBuilder().setRegisterCell(createCell(region, region + "-cell")));
             sendEpoch(region);
         }
     }
@@ -77,18 +77,18 @@ final class CenterFixture {
         sendChange(region, CellTable.createEpochChange(state.getCells().getCell(region)));
     }
 
-    byte[] apply(CenterEntry.Builder entry) {
+    byte[] applyEntry(CenterEntry.Builder entry) {
         return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT_VERSION)
                 .setTimeMillis(nowMillis)
                 .addAllRegions(REGIONS)
                 .build());
     }
 
-    Decision submit(OperatorRequest.Builder request) {
+    Decision submitRequest(OperatorRequest.Builder request) {
         if (request.getRequestId().isEmpty()) {
             request.setRequestId("request-" + ++requestCount);
         }
-        return parseDecision(apply(CenterEntry.newBuilder().setRequest(request)));
+        return parseDecision(applyEntry(CenterEntry.newBuilder().setRequest(request)));
     }
 
     Decision importDevices(String region, String homeId, String... deviceIds) {
@@ -96,11 +96,11 @@ final class CenterFixture {
         for (String deviceId : deviceIds) {
             batch.addDevicesBuilder().setDeviceId(deviceId).setRatedWatts(1000).setHomeId(homeId);
         }
-        return parseDecision(apply(CenterEntry.newBuilder().setImportDevices(batch)));
+        return parseDecision(applyEntry(CenterEntry.newBuilder().setImportDevices(batch)));
     }
 
     DeliveryProgress getProgress(Decision decision) {
-        return DeliveryProgress.of(decision, state);
+        return DeliveryProgress.computeProgress(decision, state);
     }
 
     /** Delivers the first item of the region's outbox, and returns false if there is none. */
@@ -117,7 +117,7 @@ final class CenterFixture {
                 sendChange(region, state.createChange(item.get())).getTransferRecordsList()) {
             delivery.addTransferRecords(record.toBuilder().clearRestrictions());
         }
-        apply(CenterEntry.newBuilder().setItemDelivered(delivery));
+        applyEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
         return true;
     }
 
@@ -134,7 +134,7 @@ final class CenterFixture {
                 applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setEventSpec(delivery.spec()));
                 RegionEvent event =
                         getCell(region).findEvent(delivery.spec().getEventId()).orElseThrow();
-                apply(CenterEntry.newBuilder()
+                applyEntry(CenterEntry.newBuilder()
                         .setEventDelivered(EventDelivered.newBuilder()
                                 .setEventId(delivery.spec().getEventId())
                                 .setRegion(region)
@@ -161,7 +161,7 @@ final class CenterFixture {
                 .setCellId(getCell(region).getHeader().getCellId())
                 .build();
         for (LocalAuditRecord record : getCell(region).getAuditRecords(0, 1000)) {
-            apply(CenterEntry.newBuilder()
+            applyEntry(CenterEntry.newBuilder()
                     .setMergeLocalAction(
                             MergeLocalAction.newBuilder().setCell(cell).setRecord(record)));
         }

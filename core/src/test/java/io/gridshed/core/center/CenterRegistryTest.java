@@ -46,7 +46,7 @@ class CenterRegistryTest {
 
     @Test
     void keepsAuditRecordButNoDecisionForActionWithoutOperation() {
-        Decision decision = center.submit(OperatorRequest.newBuilder().setAction("export_credentials"));
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder().setAction("export_credentials"));
 
         assertThat(center.state.findDecision(decision.getRequestId())).isEmpty();
         assertThat(center.state.getAuditLog().listRecords(0, 10))
@@ -122,7 +122,7 @@ class CenterRegistryTest {
         center.deliverAllItems();
         releaseDevice(center, "moving", "south");
 
-        center.submit(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
         center.sendEpoch("north");
         center.deliverAllItems();
 
@@ -142,9 +142,9 @@ class CenterRegistryTest {
     @Test
     void rebuildsACellWithItsRegistryBeforeItMayDispatch() {
         center.importDevices("north", "", "d1", "d2", "d3");
-        center.submit(OperatorRequest.newBuilder()
+        center.submitRequest(OperatorRequest.newBuilder()
                 .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
-        center.submit(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
+        center.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
         center.deliverAllItems();
         center.applyLocalAction(
                 "north",
@@ -156,9 +156,9 @@ class CenterRegistryTest {
         long highestEpoch = center.getCell("west").getEpoch();
 
         CellIdentity newCell = center.createCell("north", "second-cell");
-        center.apply(CenterEntry.newBuilder().setRegisterCell(newCell));
+        center.applyEntry(CenterEntry.newBuilder().setRegisterCell(newCell));
         assertThat(center.state.getCells().getCell("north").getCellId()).isEqualTo("north-cell");
-        center.submit(OperatorRequest.newBuilder().setRebuildCell(newCell));
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(newCell));
         center.sendEpoch("north");
         RegionStateMachine cell = center.getCell("north");
         while (!cell.isDispatchEnabled()) {
@@ -215,7 +215,7 @@ class CenterRegistryTest {
             CenterFixture fixture, Map<String, Decision> exemptions, String deviceId, String newId) {
         Decision existing = exemptions.remove(deviceId);
         if (existing != null) {
-            fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId(existing.getRestrictionId()));
+            fixture.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId(existing.getRestrictionId()));
             return;
         }
         Decision decision = addExemption(
@@ -226,12 +226,12 @@ class CenterRegistryTest {
     }
 
     private static Decision releaseDevice(CenterFixture fixture, String deviceId, String destination) {
-        return fixture.submit(OperatorRequest.newBuilder()
+        return fixture.submitRequest(OperatorRequest.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
     }
 
     private static Decision addExemption(CenterFixture fixture, Restriction.Builder restriction) {
-        return fixture.submit(OperatorRequest.newBuilder().setAddRestriction(restriction));
+        return fixture.submitRequest(OperatorRequest.newBuilder().setAddRestriction(restriction));
     }
 }

@@ -44,12 +44,12 @@ class RestoreTest {
         addExemption("removed-later", "d0");
         fixture.deliverAllItems();
         Backup backup = takeBackup();
-        fixture.submit(OperatorRequest.newBuilder().setRemoveRestrictionId("removed-later"));
+        fixture.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("removed-later"));
         addExemption("added-later", "d1");
         fixture.deliverAllItems();
 
         CellIdentity cell = fixture.restoreCell("north", backup.cells().get("north"));
-        fixture.submit(
+        fixture.submitRequest(
                 OperatorRequest.newBuilder().setRebuildCell(cell.toBuilder().putListedResultVersions("E0", 3)));
         fixture.sendEpoch("north");
         while (!fixture.isExempt("north", "d1") || fixture.isExempt("north", "d0")) {
@@ -96,10 +96,10 @@ class RestoreTest {
         amendTarget("amended", 300);
         amendTarget("amended", 400);
         createEvent("new");
-        fixture.submit(OperatorRequest.newBuilder()
+        fixture.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("cancelled")));
         fixture.deliverEvents("north");
-        fixture.submit(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
+        fixture.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
         fixture.deliverNextItem("north");
 
         restoreSites(backup, Set.of(CENTER));
@@ -218,7 +218,7 @@ class RestoreTest {
         }
         for (String region : CenterFixture.REGIONS) {
             if (lostSites.contains(region)) {
-                fixture.submit(OperatorRequest.newBuilder()
+                fixture.submitRequest(OperatorRequest.newBuilder()
                         .setRebuildCell(
                                 fixture.restoreCell(region, backup.cells().get(region))));
                 fixture.sendEpoch(region);
@@ -243,7 +243,7 @@ class RestoreTest {
     }
 
     private void createEvent(String eventId) {
-        fixture.submit(OperatorRequest.newBuilder()
+        fixture.submitRequest(OperatorRequest.newBuilder()
                 .setCreateEvent(CreateEvent.newBuilder()
                         .setEvent(EventRecord.newBuilder()
                                 .setEventId(eventId)
@@ -256,19 +256,19 @@ class RestoreTest {
     }
 
     private void amendTarget(String eventId, long targetWatts) {
-        fixture.submit(OperatorRequest.newBuilder()
+        fixture.submitRequest(OperatorRequest.newBuilder()
                 .setAmendEvent(AmendEvent.newBuilder().setEventId(eventId).setTargetWatts(targetWatts)));
         fixture.deliverEvents("north", "south");
     }
 
     private void releaseDevice(String deviceId, String destination) {
-        fixture.submit(OperatorRequest.newBuilder()
+        fixture.submitRequest(OperatorRequest.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
     }
 
     private void addExemption(String restrictionId, String deviceId) {
-        fixture.submit(OperatorRequest.newBuilder()
+        fixture.submitRequest(OperatorRequest.newBuilder()
                 .setAddRestriction(
                         Restriction.newBuilder().setRestrictionId(restrictionId).addDeviceIds(deviceId)));
     }

@@ -53,7 +53,7 @@ final class HourlyReadings {
         }
         int index = participants.size();
         participants.add(new Participant("d" + index, index, "", "", type, 0, isTreated, "", List.of()));
-        readings.add(builder.build(index));
+        readings.add(builder.buildReadings(index));
         return this;
     }
 

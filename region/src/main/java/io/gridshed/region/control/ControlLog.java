@@ -214,7 +214,7 @@ public final class ControlLog implements ControlPlane {
         setContent.accept(entry);
         byte[] bytes = entry.build().toByteArray();
         return bytes.length <= ReplicatedLog.MAX_ENTRY_BYTES
-                ? log.append(bytes).thenApply(ControlLog::parseResult)
+                ? log.appendEntry(bytes).thenApply(ControlLog::parseResult)
                 : appendFragments(bytes, UUID.randomUUID().toString(), 0);
     }
 

@@ -31,7 +31,7 @@ public final class ControlStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] apply(long index, byte[] entry) {
+    public byte[] applyEntry(long index, byte[] entry) {
         ControlEntry parsed = parseMessage(ControlEntry.parser(), entry, "The control log entry at index=" + index);
         return state.applyEntry(index, parsed).toByteArray();
     }

@@ -120,7 +120,7 @@ public final class LocalOperations {
     Page<Exemption> listExemptions(PageRequest page) {
         control.startReadBarrier().join();
         String afterId = Strings.nullToEmpty(page.cursor());
-        return Page.collect(
+        return Page.collectPage(
                 state.streamRestrictions()
                         .dropWhile(restriction -> restriction.getRestrictionId().compareTo(afterId) <= 0),
                 page.limit(),
@@ -133,7 +133,7 @@ public final class LocalOperations {
         control.startReadBarrier().join();
         List<RegionEvent> events = state.getEvents();
         int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
-        return Page.collect(
+        return Page.collectPage(
                 Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1)
                         .filter(index ->
                                 !isUnfinishedOnly || events.get(index).getPhase() != EventPhase.EVENT_PHASE_FINISHED),

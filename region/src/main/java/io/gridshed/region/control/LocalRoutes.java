@@ -21,7 +21,11 @@ final class LocalRoutes {
 
     static List<Route> createRoutes(LocalOperations operations, ZoneId timeZone) {
         return List.of(
-                Route.define("POST", "/v1/events/{event_id}/cancel", Role.DISPATCHER, "Cancel an event in this region")
+                Route.defineRoute(
+                                "POST",
+                                "/v1/events/{event_id}/cancel",
+                                Role.DISPATCHER,
+                                "Cancel an event in this region")
                         .acceptJson(CancelRequest.class)
                         .respondWithJson(
                                 OperationResponse.class,
@@ -29,49 +33,53 @@ final class LocalRoutes {
                                         createAction(request),
                                         request.getPathParameter("event_id"),
                                         request.readJson(CancelRequest.class))),
-                Route.define("POST", "/v1/cancel-all", Role.DISPATCHER, "Cancel every event in this region")
+                Route.defineRoute("POST", "/v1/cancel-all", Role.DISPATCHER, "Cancel every event in this region")
                         .acceptJson(CancelRequest.class)
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> operations.cancelAllEvents(
                                         createAction(request), request.readJson(CancelRequest.class))),
-                Route.define("POST", "/v1/exemptions", Role.DISPATCHER, "Exempt or opt out devices of this region")
+                Route.defineRoute("POST", "/v1/exemptions", Role.DISPATCHER, "Exempt or opt out devices of this region")
                         .acceptJson(ExemptionRequest.class)
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> operations.addExemption(
                                         createAction(request), request.readJson(ExemptionRequest.class))),
-                Route.define("DELETE", "/v1/exemptions/{exemption_id}", Role.ADMINISTRATOR, "Remove an exemption here")
+                Route.defineRoute(
+                                "DELETE",
+                                "/v1/exemptions/{exemption_id}",
+                                Role.ADMINISTRATOR,
+                                "Remove an exemption here")
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> operations.removeExemption(
                                         createAction(request), request.getPathParameter("exemption_id"))),
-                Route.define("GET", "/v1/exemptions", Role.VIEWER, "List this region's exemptions and opt-outs")
+                Route.defineRoute("GET", "/v1/exemptions", Role.VIEWER, "List this region's exemptions and opt-outs")
                         .respondWithPage(
                                 Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
-                Route.define("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
+                Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> operations.listEvents(
                                         request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
-                Route.define("GET", "/v1/events/{event_id}", Role.VIEWER, "Read this region's share of an event")
+                Route.defineRoute("GET", "/v1/events/{event_id}", Role.VIEWER, "Read this region's share of an event")
                         .addQueryParameter("after_round", "Return only the rounds with a higher number.")
                         .respondWithJson(
                                 EventStatus.class,
                                 request -> operations.getEventStatus(
                                         request.getPathParameter("event_id"), getAfterRoundNumber(request))),
-                Route.define("GET", "/v1/devices/{device_id}", Role.VIEWER, "Read a device of this region")
+                Route.defineRoute("GET", "/v1/devices/{device_id}", Role.VIEWER, "Read a device of this region")
                         .respondWithJson(
                                 DeviceDetails.class,
                                 request -> operations.getDevice(request.getPathParameter("device_id"))),
-                Route.define("GET", "/v1/local-actions", Role.VIEWER, "List the actions taken here, oldest first")
+                Route.defineRoute("GET", "/v1/local-actions", Role.VIEWER, "List the actions taken here, oldest first")
                         .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
                                 LocalAuditEntry.class,
                                 request -> operations.listActions(
                                         request.getPageRequest(), request.getBooleanQueryParameter("newest_first"))),
-                Route.define("GET", "/v1/regions", Role.VIEWER, "Read this region's health")
+                Route.defineRoute("GET", "/v1/regions", Role.VIEWER, "Read this region's health")
                         .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }
 

@@ -62,9 +62,9 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      * Opens the control log, and returns without waiting for other nodes. The clock becomes valid only after the node
      * serves {@link #createServices}.
      */
-    public static RegionControl start(NodeContext context, DeviceObservations observations) throws IOException {
+    public static RegionControl startControl(NodeContext context, DeviceObservations observations) throws IOException {
         var state = new RegionStateMachine();
-        ReplicatedLog log = RaftLog.start(context.getLogOptions(LogKind.CONTROL), new ControlStateMachine(state));
+        ReplicatedLog log = RaftLog.startLog(context.getLogOptions(LogKind.CONTROL), new ControlStateMachine(state));
         var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
         regionControl.threads.forEach(Thread::start);

@@ -82,13 +82,14 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 .register(metrics);
     }
 
-    public static RoundScheduler start(NodeContext context, ControlPlane control, DeviceObservations observations) {
+    public static RoundScheduler startScheduler(
+            NodeContext context, ControlPlane control, DeviceObservations observations) {
         DispatchSettings settings =
                 context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
-        return start(control, observations, settings, context.metrics());
+        return startScheduler(control, observations, settings, context.metrics());
     }
 
-    static RoundScheduler start(
+    static RoundScheduler startScheduler(
             ControlPlane control, DeviceObservations observations, DispatchSettings settings, MeterRegistry metrics) {
         var scheduler = new RoundScheduler(control, observations, settings, metrics);
         control.getState().addListener(new RegionListener() {

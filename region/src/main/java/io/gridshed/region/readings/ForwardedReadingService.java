@@ -57,14 +57,14 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
                             > forwarded.getAdoptionMillis()) {
                 reply.addUnknownChunkIndexes(chunkIndex);
             } else if (sink.hasCapacityFor(deviceIndex, chunk)) {
-                batch.add(deviceIndex, chunk);
+                batch.addChunk(deviceIndex, chunk);
             } else {
                 throw new LogUnavailableException(
                         "The outbox for an earlier owner of device_id=" + forwarded.getDeviceId() + " is full");
             }
         }
         if (!batch.isEmpty()) {
-            sink.submit(batch, ReadingSink.Priority.BACKLOG).join();
+            sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
         }
         return reply.build();
     }

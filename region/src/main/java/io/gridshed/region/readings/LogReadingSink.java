@@ -67,10 +67,10 @@ public final class LogReadingSink implements ReadingSink {
     }
 
     @Override
-    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+    public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
         UploadQueue queue = priority == Priority.CURRENT ? currentQueue : backlogQueue;
         try {
-            return queue.submit(batch, validator.findExceededLimits(batch));
+            return queue.submitBatch(batch, validator.findExceededLimits(batch));
         } catch (IllegalArgumentException | MalformedMessageException e) {
             return CompletableFuture.failedFuture(e);
         }

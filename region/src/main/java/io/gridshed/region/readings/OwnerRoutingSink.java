@@ -72,14 +72,16 @@ public final class OwnerRoutingSink implements ReadingSink {
     }
 
     @Override
-    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+    public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
         if (!needsRouting(batch)) {
-            return localSink.submit(batch, priority);
+            return localSink.submitBatch(batch, priority);
         }
         List<CompletableFuture<?>> commits = new ArrayList<>();
         splitByRegion(batch)
                 .forEach((region, part) -> commits.add(
-                        region.equals(LOCAL_REGION) ? localSink.submit(part, priority) : addToOutbox(region, part)));
+                        region.equals(LOCAL_REGION)
+                                ? localSink.submitBatch(part, priority)
+                                : addToOutbox(region, part)));
         return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
     }
 
@@ -119,7 +121,7 @@ public final class OwnerRoutingSink implements ReadingSink {
         if (batches.isEmpty() || !batches.getLast().hasRoomFor(chunk.getEncoded().length)) {
             batches.add(new ReadingBatch());
         }
-        batches.getLast().add(deviceIndex, chunk);
+        batches.getLast().addChunk(deviceIndex, chunk);
     }
 
     private CompletableFuture<?> addToOutbox(String region, ReadingBatch batch) {
@@ -128,7 +130,7 @@ public final class OwnerRoutingSink implements ReadingSink {
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
         batch.forEachChunk((_, bytes, offset, length) -> entry.setEndMillis(Math.max(
                 entry.getEndMillis(), ReadingChunk.parse(bytes, offset, length).getEndMillis())));
-        return log.append(
+        return log.appendEntry(
                 ReadingsStateMachine.createEntry().setAddToOutbox(entry).build().toByteArray());
     }
 }

@@ -45,13 +45,13 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                 var correction = CorrectionEntry.newBuilder()
                         .setRecord(request.getCorrection())
                         .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
-                log.append(ReadingsStateMachine.createEntry()
+                log.appendEntry(ReadingsStateMachine.createEntry()
                                 .setCorrection(correction)
                                 .build()
                                 .toByteArray())
                         .join();
             } else {
-                sink.submit(batch, ReadingSink.Priority.BACKLOG).join();
+                sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
             }
         });
     }
@@ -86,7 +86,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                             .asRuntimeException();
                 }
             }
-            batch.add(deviceIndex, encoded, 0, encoded.length);
+            batch.addChunk(deviceIndex, encoded, 0, encoded.length);
         }
         return batch;
     }

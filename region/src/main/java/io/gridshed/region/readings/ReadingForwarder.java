@@ -90,7 +90,7 @@ public final class ReadingForwarder {
         var undeliverable = new ReadingBatch();
         for (int chunkIndex : reply.getUnknownChunkIndexesList()) {
             ForwardedReadings.Chunk chunk = request.getChunks(chunkIndex);
-            undeliverable.add(
+            undeliverable.addChunk(
                     registry.findDeviceIndex(chunk.getDeviceId()),
                     ReadingChunk.parse(
                             chunk.getEncoded().toByteArray(),
@@ -98,10 +98,10 @@ public final class ReadingForwarder {
                             chunk.getEncoded().size()));
         }
         if (!undeliverable.isEmpty()) {
-            localSink.submit(undeliverable, ReadingSink.Priority.BACKLOG).join();
+            localSink.submitBatch(undeliverable, ReadingSink.Priority.BACKLOG).join();
         }
 
-        log.append(ReadingsStateMachine.createEntry()
+        log.appendEntry(ReadingsStateMachine.createEntry()
                         .setRemoveFromOutbox(OutboxRemoval.newBuilder()
                                 .setDestinationRegion(destinationRegion)
                                 .setLastLogIndex(batches.getLast().getLogIndex()))

@@ -60,7 +60,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     }
 
     @Override
-    public byte[] apply(long index, byte[] bytes) {
+    public byte[] applyEntry(long index, byte[] bytes) {
         ReadingsEntry entry = parseMessage(ReadingsEntry.parser(), bytes, "The readings log entry at index=" + index);
         checkState(
                 entry.getFormatVersion() == FORMAT_VERSION,
@@ -84,7 +84,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                         entry.getAddToOutbox().toBuilder().setLogIndex(index).build());
             case REMOVE_FROM_OUTBOX -> outbox.removeBatches(entry.getRemoveFromOutbox());
             case RESULTS_ENTRY -> {
-                return results.apply(index, entry.getResultsEntry().toByteArray());
+                return results.applyEntry(index, entry.getResultsEntry().toByteArray());
             }
             case COMMAND_NOT_SET -> throw new IllegalStateException("Readings log index=" + index + " has no command");
         }
@@ -138,9 +138,9 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     }
 
     @Override
-    public ReadingBlock read(ReadingQuery query) {
+    public ReadingBlock readBlock(ReadingQuery query) {
         var block = new ReadingBlock(query, grid.getIntervalSeconds());
-        store.read(block);
+        store.fillBlock(block);
         // Checking afterwards also covers a deletion during the read.
         changes.checkRetained(query.startMillis(), query.endMillis());
         return block;
@@ -190,7 +190,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 intervals.add(range);
             }
         });
-        store.add(batch);
+        store.addBatch(batch);
         changes.recordChange(batch.logIndex(), intervals);
     }
 }

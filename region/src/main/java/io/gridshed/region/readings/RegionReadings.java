@@ -60,7 +60,7 @@ public final class RegionReadings implements AutoCloseable {
                 SegmentStore.DEFAULT_MEMTABLE_BYTES,
                 options.fatalErrorHandler());
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
-        log = RaftLog.start(options, stateMachine);
+        log = RaftLog.startLog(options, stateMachine);
         sink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
         routingSink = new OwnerRoutingSink(
                 sink,
@@ -83,7 +83,7 @@ public final class RegionReadings implements AutoCloseable {
      *
      * @param results receives the entries of {@link #getResultsLog}
      */
-    public static RegionReadings start(
+    public static RegionReadings startReadings(
             NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins) {
         try {
             var readings = new RegionReadings(context, control, results, pins);
@@ -137,7 +137,7 @@ public final class RegionReadings implements AutoCloseable {
                 region.name(),
                 request -> context.channels()
                         .getSiteClient(region.name())
-                        .call(
+                        .callSite(
                                 FORWARDING_TIMEOUT,
                                 FORWARDING_HEDGE_DELAY,
                                 channel -> ReadingForwardingServiceGrpc.newBlockingStub(channel)
@@ -153,7 +153,7 @@ public final class RegionReadings implements AutoCloseable {
     /** A failed append needs no handling: the next period repeats it. */
     private void proposeExpiry() {
         if (log.getStatus().isLeader() && control.isClockValid()) {
-            var _ = log.append(ReadingsStateMachine.createEntry()
+            var _ = log.appendEntry(ReadingsStateMachine.createEntry()
                     .setExpireBeforeMillis(validator.getRetentionStartMillis())
                     .build()
                     .toByteArray());

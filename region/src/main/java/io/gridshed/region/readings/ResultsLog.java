@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** The readings log as the verifier sees it: the same indexes, with entries that reach the results state machine. */
 record ResultsLog(ReplicatedLog readingsLog) implements ReplicatedLog {
     @Override
-    public CompletableFuture<AppliedEntry> append(byte[] entry) {
-        return readingsLog.append(ReadingsStateMachine.createEntry()
+    public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
+        return readingsLog.appendEntry(ReadingsStateMachine.createEntry()
                 .setResultsEntry(UnsafeByteOperations.unsafeWrap(entry))
                 .build()
                 .toByteArray());

@@ -52,7 +52,7 @@ final class UploadQueue {
     }
 
     /** Returns a future of the commit, which fails at once if the queue is full. */
-    CompletableFuture<Void> submit(ReadingBatch batch, Map<Integer, Integer> limitWattHours) {
+    CompletableFuture<Void> submitBatch(ReadingBatch batch, Map<Integer, Integer> limitWattHours) {
         var upload = new Upload(batch, limitWattHours, new CompletableFuture<>());
         synchronized (this) {
             if (pendingBytes + upload.getSizeBytes() > capacityBytes) {
@@ -98,7 +98,7 @@ final class UploadQueue {
             entry.putAllLimitWattHours(upload.limitWattHours());
         }
         entry.setPackedChunks(UnsafeByteOperations.unsafeWrap(packed.array()));
-        var _ = log.append(ReadingsStateMachine.createEntry()
+        var _ = log.appendEntry(ReadingsStateMachine.createEntry()
                         .setUpload(entry)
                         .build()
                         .toByteArray())

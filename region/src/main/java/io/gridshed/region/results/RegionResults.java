@@ -32,7 +32,7 @@ public final class RegionResults implements AutoCloseable {
     }
 
     /** @param log the readings log, whose result entries {@code store} applies */
-    public static RegionResults start(
+    public static RegionResults startResults(
             NodeContext context, ControlPlane control, ReadingSource source, ReplicatedLog log, ResultStore store) {
         ResultSettings settings = context.config().getSettings("results", ResultSettings.class, ResultSettings.DEFAULT);
         var publisher = new VersionPublisher(
@@ -61,7 +61,7 @@ public final class RegionResults implements AutoCloseable {
                         throw ProblemType.NOT_FOUND.createException(
                                 "This node serves region=%s, not region=%s".formatted(ownRegion, region));
                     }
-                    return RegionResultsClient.connect(context, region);
+                    return RegionResultsClient.connectToRegion(context, region);
                 },
                 (_, _, _) -> "");
     }

@@ -66,7 +66,7 @@ public final class ResultStore implements StateMachine, RetentionPins {
     }
 
     /** Call this only once the control log is open: its lock proves that no other process uses the node's files. */
-    public static ResultStore open(NodeContext context) throws IOException {
+    public static ResultStore openStore(NodeContext context) throws IOException {
         return new ResultStore(context.dataDirectory().resolve("results"));
     }
 
@@ -97,7 +97,7 @@ public final class ResultStore implements StateMachine, RetentionPins {
     }
 
     @Override
-    public byte[] apply(long index, byte[] bytes) {
+    public byte[] applyEntry(long index, byte[] bytes) {
         try {
             RegionResultEntry entry = RegionResultEntry.parseFrom(bytes);
             String rejection = switch (entry.getKindCase()) {

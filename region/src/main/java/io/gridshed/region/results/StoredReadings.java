@@ -52,7 +52,7 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
     }
 
     private ReadingBlock readRange(int firstDeviceIndex, int endDeviceIndex, TimeRange range) {
-        return source.read(new ReadingQuery(
+        return source.readBlock(new ReadingQuery(
                 readingsIndex, firstDeviceIndex, endDeviceIndex, range.getStartMillis(), range.getEndMillis()));
     }
 

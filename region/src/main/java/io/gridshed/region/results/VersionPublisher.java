@@ -303,7 +303,7 @@ final class VersionPublisher implements AutoCloseable {
 
     /** Returns a future of the entry's index, which fails if the store rejects the entry. */
     private CompletableFuture<Long> appendEntry(RegionResultEntry.Builder entry) {
-        return log.append(entry.build().toByteArray()).thenApply(VersionPublisher::getAcceptedIndex);
+        return log.appendEntry(entry.build().toByteArray()).thenApply(VersionPublisher::getAcceptedIndex);
     }
 
     private static long getAcceptedIndex(AppliedEntry applied) {

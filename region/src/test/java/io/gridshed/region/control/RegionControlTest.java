@@ -71,9 +71,9 @@ class RegionControlTest {
     private static OperatorClient operator;
 
     private record Node(NodeContext context, RegionControl control, RpcServer rpc, HttpServer http) {
-        static Node start(String nodeId) throws IOException {
-            NodeContext context = NodeContext.open(directory, nodeId);
-            RegionControl control = RegionControl.start(context, OBSERVATIONS);
+        static Node startNode(String nodeId) throws IOException {
+            NodeContext context = NodeContext.openContext(directory, nodeId);
+            RegionControl control = RegionControl.startControl(context, OBSERVATIONS);
             CapacityQuoter quoter = spec -> CapacityQuote.newBuilder()
                     .setCandidateCount(control.getState()
                             .findEligibleDevices(spec, control.getRegionTimeMillis())
@@ -82,8 +82,8 @@ class RegionControlTest {
             return new Node(
                     context,
                     control,
-                    RpcServer.start(context.node(), context.secrets(), control.createServices(quoter)),
-                    HttpServer.start(
+                    RpcServer.startServer(context.node(), context.secrets(), control.createServices(quoter)),
+                    HttpServer.startServer(
                             context,
                             Map.of("control", control.getLog()),
                             control::isTokenRevoked,
@@ -100,14 +100,15 @@ class RegionControlTest {
 
     @BeforeAll
     static void startCell(@TempDir Path path) throws IOException {
-        directory = ClusterDirectory.at(path);
+        directory = ClusterDirectory.locateCluster(path);
         ClusterInitializer.initializeCluster(
                 directory, new ClusterLayout(List.of(REGION), ZoneOffset.UTC, 1, 3, 0, 300).createConfigOnFreePorts());
         for (int number = 1; number <= 3; number++) {
-            NODES.add(Node.start(REGION + "-" + number));
+            NODES.add(Node.startNode(REGION + "-" + number));
         }
-        center = NodeContext.open(directory, "center-1");
-        operator = OperatorClient.connect(directory, directory.readConfig().getSiteNodes(REGION), TIMEOUT);
+        center = NodeContext.openContext(directory, "center-1");
+        operator =
+                OperatorClient.connectToSite(directory, directory.readConfig().getSiteNodes(REGION), TIMEOUT);
         String cellId = callUntilAvailable(0, stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance()))
                 .getCellId();
         callUntilAvailable(1, stub -> stub.applyRegistryChange(createEpochChange(cellId)));
@@ -145,7 +146,8 @@ class RegionControlTest {
         EventSpec cancel = spec.toBuilder().setRevision(2).setIsCancelled(true).build();
         DeliverEventResponse response = callUntilAvailable((leaderIndex + 1) % 3, stub -> stub.deliverEvent(cancel));
         NODES.set(
-                leaderIndex, Node.start(NODES.get(leaderIndex).context().node().id()));
+                leaderIndex,
+                Node.startNode(NODES.get(leaderIndex).context().node().id()));
 
         assertThat(response.getAppliedRevision()).isEqualTo(2);
         RegionEventStatus cancelled = callUntilAvailable(leaderIndex, stub -> stub.getEventStatus(statusRequest));
@@ -179,7 +181,7 @@ class RegionControlTest {
                 .extracting(record -> record.getAction().getRequestId())
                 .containsOnlyOnce("cancel-1");
         assertThat(operator.getPage(
-                                ApiRequest.of("GET", "/v1/local-actions"),
+                                ApiRequest.createRequest("GET", "/v1/local-actions"),
                                 LocalAuditEntry.class,
                                 new PageRequest(null, 100))
                         .items())
@@ -210,11 +212,13 @@ class RegionControlTest {
         String exemptionId = operator.addExemption("exempt-1", request).exemptionId();
 
         assertThat(quoteCandidateCount()).isEqualTo(candidateCount - 1);
-        assertThat(operator.send(ApiRequest.of("GET", "/v1/devices/d9"), DeviceDetails.class)
+        assertThat(operator.sendRequest(ApiRequest.createRequest("GET", "/v1/devices/d9"), DeviceDetails.class)
                         .live()
                         .exemptions())
                 .isEqualTo(operator.getPage(
-                                ApiRequest.of("GET", "/v1/exemptions"), Exemption.class, new PageRequest(null, 100))
+                                ApiRequest.createRequest("GET", "/v1/exemptions"),
+                                Exemption.class,
+                                new PageRequest(null, 100))
                         .items())
                 .extracting(Exemption::exemptionId)
                 .containsExactly(exemptionId);

@@ -115,7 +115,8 @@ class RoundSchedulerTest {
     }
 
     private void startScheduler() {
-        scheduler = RoundScheduler.start(control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
+        scheduler = RoundScheduler.startScheduler(
+                control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
     }
 
     private void recordReports(int deviceCount) {

@@ -30,7 +30,7 @@ final class LoopbackCell implements AutoCloseable {
     final List<Node> nodes = new ArrayList<>();
 
     LoopbackCell(Path dataDirectory, int deviceCount, Map<String, Object> settingsOverrides) throws IOException {
-        directory = ClusterDirectory.at(dataDirectory);
+        directory = ClusterDirectory.locateCluster(dataDirectory);
         config = new ClusterLayout(List.of(REGION), ZoneOffset.UTC, 1, 3, 0, TestDevice.INTERVAL_SECONDS)
                 .createConfigOnFreePorts()
                 .withSettings("gateway", settingsOverrides);
@@ -42,7 +42,7 @@ final class LoopbackCell implements AutoCloseable {
 
     /** Starts the next of the three nodes. */
     Node startNode(SocketProvider provider) throws IOException {
-        NodeContext context = NodeContext.open(directory, REGION + "-" + (nodes.size() + 1));
+        NodeContext context = NodeContext.openContext(directory, REGION + "-" + (nodes.size() + 1));
         var observations = new DeviceObservations();
         Gateway gateway;
         try {
@@ -55,7 +55,7 @@ final class LoopbackCell implements AutoCloseable {
                 context,
                 observations,
                 gateway,
-                RpcServer.start(context.node(), context.secrets(), gateway.getServices())));
+                RpcServer.startServer(context.node(), context.secrets(), gateway.getServices())));
         return nodes.getLast();
     }
 

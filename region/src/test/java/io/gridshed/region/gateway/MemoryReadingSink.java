@@ -26,7 +26,7 @@ final class MemoryReadingSink implements ReadingSink {
     }
 
     @Override
-    public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+    public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
         return CompletableFuture.runAsync(() -> commitBatch(batch, priority), commitExecutor);
     }
 

@@ -50,7 +50,7 @@ class BackpressureTest {
     @Test
     void acknowledgesOnlyAfterCommitAndMergesWaitingBatches() {
         List<CompletableFuture<Void>> commits = IntStream.range(0, 10)
-                .mapToObj(_ -> sink.submit(SMALL_BATCH, Priority.CURRENT))
+                .mapToObj(_ -> sink.submitBatch(SMALL_BATCH, Priority.CURRENT))
                 .toList();
         assertThat(commits).noneMatch(CompletableFuture::isDone);
         assertThat(appends).hasSize(1);
@@ -70,12 +70,12 @@ class BackpressureTest {
     @Test
     void refusesBacklogWhenFullAndStillAppendsCurrentReadings() {
         long refusedCount = IntStream.range(0, 40)
-                .mapToObj(_ -> sink.submit(FULL_BATCH, Priority.BACKLOG))
+                .mapToObj(_ -> sink.submitBatch(FULL_BATCH, Priority.BACKLOG))
                 .filter(CompletableFuture::isCompletedExceptionally)
                 .count();
         int backlogAppendCount = appends.size();
 
-        assertThat(sink.submit(SMALL_BATCH, Priority.CURRENT)).isNotDone();
+        assertThat(sink.submitBatch(SMALL_BATCH, Priority.CURRENT)).isNotDone();
 
         assertThat(refusedCount).isEqualTo(8);
         assertThat(sink.getBacklogCreditBytes()).isZero();
@@ -96,7 +96,7 @@ class BackpressureTest {
 
     private void commitBatchesAt(long commitMillis, int batchCount) {
         for (int i = 0; i < batchCount; i++) {
-            CompletableFuture<Void> commit = sink.submit(FULL_BATCH, Priority.BACKLOG);
+            CompletableFuture<Void> commit = sink.submitBatch(FULL_BATCH, Priority.BACKLOG);
             nowMillis += commitMillis;
             commitOldest();
             assertThat(commit).isCompleted();
@@ -111,7 +111,7 @@ class BackpressureTest {
         byte[] chunk = createChunk(0, new int[500]).getEncoded();
         var batch = new ReadingBatch();
         while (batch.hasRoomFor(chunk.length)) {
-            batch.add(0, chunk, 0, chunk.length);
+            batch.addChunk(0, chunk, 0, chunk.length);
         }
         return batch;
     }

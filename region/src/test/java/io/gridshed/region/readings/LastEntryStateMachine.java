@@ -10,7 +10,7 @@ final class LastEntryStateMachine implements StateMachine {
     byte[] lastEntry = {};
 
     @Override
-    public byte[] apply(long index, byte[] entry) {
+    public byte[] applyEntry(long index, byte[] entry) {
         lastEntry = entry;
         return new byte[] {(byte) index};
     }

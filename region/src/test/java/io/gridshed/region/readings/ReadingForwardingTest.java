@@ -80,7 +80,7 @@ class ReadingForwardingTest {
     @Test
     void storesEachReadingOnlyWhereDeviceWasAtIntervalStart() {
         moveDevice(north, south, toMillis(2) + 1);
-        south.upload(ALL_READINGS);
+        south.uploadChunk(ALL_READINGS);
         assertThat(north.readValues()).isEmpty();
 
         south.deliverTo(north);
@@ -94,7 +94,7 @@ class ReadingForwardingTest {
         moveDevice(north, south, toMillis(2));
         moveDevice(south, west, toMillis(4));
         moveDevice(west, north, toMillis(6));
-        north.upload(ALL_READINGS);
+        north.uploadChunk(ALL_READINGS);
         north.deliverTo(west);
         west.deliverTo(south);
         assertThat(north.readValues()).containsExactly(0, 1, 6, 7);
@@ -105,13 +105,13 @@ class ReadingForwardingTest {
     @Test
     void keepsOutboxThroughPartitionSnapshotAndLostReply() throws IOException {
         moveDevice(north, south, toMillis(3));
-        south.upload(ALL_READINGS);
+        south.uploadChunk(ALL_READINGS);
         south.deliverOutbox(north.name, _ -> {
             throw new LogUnavailableException("The region is cut off");
         });
         south.restartFromSnapshot();
         south.deliverOutbox(north.name, request -> {
-            north.receive(request);
+            north.receiveReadings(request);
             throw new LogUnavailableException("The reply is lost");
         });
         assertThat(south.readings.getOutbox().getSizeBytes()).isPositive();
@@ -124,7 +124,7 @@ class ReadingForwardingTest {
     @Test
     void storesReadingsLocallyIfRebuiltOwnerLacksDevice() throws IOException {
         moveDevice(north, south, toMillis(3));
-        south.upload(ALL_READINGS);
+        south.uploadChunk(ALL_READINGS);
         south.deliverTo(new Cell("north"));
         assertThat(south.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
         assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
@@ -135,7 +135,7 @@ class ReadingForwardingTest {
         moveDevice(north, south, toMillis(2));
         var rebuilt = new Cell("north");
         moveDevice(south, rebuilt, toMillis(5));
-        rebuilt.upload(ALL_READINGS);
+        rebuilt.uploadChunk(ALL_READINGS);
         rebuilt.deliverTo(south);
         south.deliverTo(rebuilt);
 
@@ -149,7 +149,7 @@ class ReadingForwardingTest {
     void passesReadingsOnThroughIntermediateOwner() {
         moveDevice(north, south, toMillis(2));
         moveDevice(south, west, toMillis(4));
-        west.upload(ALL_READINGS);
+        west.uploadChunk(ALL_READINGS);
         west.deliverTo(south);
         south.deliverTo(north);
 
@@ -162,7 +162,7 @@ class ReadingForwardingTest {
     void fullOutboxDefersOnlyReadingsOfOtherRegionsUntilRetentionEmptiesIt() {
         moveDevice(north, south, toMillis(3));
         while (south.readings.getOutbox().getSizeBytes() < OUTBOX_CAPACITY_BYTES) {
-            south.upload(ALL_READINGS);
+            south.uploadChunk(ALL_READINGS);
         }
         assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS))
                 .isFalse();
@@ -231,25 +231,25 @@ class ReadingForwardingTest {
             return state.getRegistry().findDeviceIndex(DEVICE_ID);
         }
 
-        void upload(ReadingChunk chunk) {
-            assertThat(sink.submit(createBatch(getDeviceIndex(), chunk), Priority.BACKLOG))
+        void uploadChunk(ReadingChunk chunk) {
+            assertThat(sink.submitBatch(createBatch(getDeviceIndex(), chunk), Priority.BACKLOG))
                     .isCompleted();
         }
 
         void deliverTo(Cell destination) {
-            deliverOutbox(destination.name, destination::receive);
+            deliverOutbox(destination.name, destination::receiveReadings);
         }
 
         void deliverOutbox(String region, Function<ForwardedReadings, ForwardingReply> call) {
             new ReadingForwarder(region, call, this, log, readings.getOutbox(), localSink).deliverOutbox();
         }
 
-        ForwardingReply receive(ForwardedReadings request) {
+        ForwardingReply receiveReadings(ForwardedReadings request) {
             return new ForwardedReadingService(this, sink).storeReadings(request);
         }
 
         void expireReadings(long timeMillis) {
-            log.append(ReadingsStateMachine.createEntry()
+            log.appendEntry(ReadingsStateMachine.createEntry()
                             .setExpireBeforeMillis(timeMillis)
                             .build()
                             .toByteArray())
@@ -265,7 +265,7 @@ class ReadingForwardingTest {
         /** Returns the values that count, in time order, and checks that none has a conflict. */
         List<Integer> readValues() {
             int device = getDeviceIndex();
-            ReadingBlock block = readings.read(new ReadingQuery(
+            ReadingBlock block = readings.readBlock(new ReadingQuery(
                     log.readBarrier().join(), device, device + 1, toMillis(0), toMillis(INTERVAL_COUNT)));
             List<Integer> values = new ArrayList<>();
             for (int offset = 0; offset < INTERVAL_COUNT; offset++) {
@@ -332,9 +332,9 @@ class ReadingForwardingTest {
             // No timer runs here, so each batch starts its own commit interval.
             localSink = new ReadingSink() {
                 @Override
-                public CompletableFuture<Void> submit(ReadingBatch batch, Priority priority) {
+                public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
                     logSink.startCommitInterval();
-                    return logSink.submit(batch, priority);
+                    return logSink.submitBatch(batch, priority);
                 }
 
                 @Override

@@ -78,14 +78,14 @@ final class ReadingsBenchmark {
         Path root = Files.createTempDirectory("readings-benchmark");
         var benchmark = new ReadingsBenchmark(root.resolve("cluster.yaml"), Integer.parseInt(arguments[0]));
         try {
-            benchmark.run();
+            benchmark.runBenchmark();
         } finally {
             benchmark.replicas.forEach(Replica::close);
             DurableFiles.deleteTree(root);
         }
     }
 
-    private void run() throws IOException {
+    private void runBenchmark() throws IOException {
         for (NodeConfig node : config.getSiteNodes("north")) {
             replicas.add(startReplica(node));
         }
@@ -129,7 +129,7 @@ final class ReadingsBenchmark {
         var store = new SegmentStore(
                 nodeDirectory.resolve("store"), GRID, SegmentStore.DEFAULT_MEMTABLE_BYTES, options.fatalErrorHandler());
         var source = new ReadingsStateMachine(GRID, store, new LastEntryStateMachine(), (_, _) -> false);
-        ReplicatedLog log = RaftLog.start(options, source);
+        ReplicatedLog log = RaftLog.startLog(options, source);
         var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 5000, () -> toMillis(1000));
         return new Replica(
                 node,
@@ -151,7 +151,7 @@ final class ReadingsBenchmark {
             checkState(builder.tryAdd(toMillis(interval), computeWattHours(device, interval), 0, 1, 1));
         }
         byte[] encoded = builder.build().getEncoded();
-        batch.add(device, encoded, 0, encoded.length);
+        batch.addChunk(device, encoded, 0, encoded.length);
     }
 
     /** Uploads as fast as credit permits, in scrambled device order, with two threads per replica. */
@@ -174,7 +174,7 @@ final class ReadingsBenchmark {
                                     while (sink.getBacklogCreditBytes() == 0) {
                                         LockSupport.parkNanos(1_000_000);
                                     }
-                                    commits.add(sink.submit(batch, ReadingSink.Priority.BACKLOG));
+                                    commits.add(sink.submitBatch(batch, ReadingSink.Priority.BACKLOG));
                                     batch = new ReadingBatch();
                                 }
                             }
@@ -202,7 +202,7 @@ final class ReadingsBenchmark {
             }
             var stopwatch = Stopwatch.createStarted();
             ReadingSink sink = replicas.get(tick % replicas.size()).sink();
-            latencies.add(sink.submit(batch, ReadingSink.Priority.CURRENT).thenApply(_ -> stopwatch.elapsed()));
+            latencies.add(sink.submitBatch(batch, ReadingSink.Priority.CURRENT).thenApply(_ -> stopwatch.elapsed()));
         }
         List<Duration> sorted =
                 new ArrayList<>(latencies.stream().map(CompletableFuture::join).toList());
@@ -222,7 +222,8 @@ final class ReadingsBenchmark {
                     int firstDevice = range * DEVICES_PER_READ;
                     int endDevice = Math.min(deviceCount, firstDevice + DEVICES_PER_READ);
                     ReadingBlock block = replica.source()
-                            .read(new ReadingQuery(cut, firstDevice, endDevice, toMillis(0), toMillis(intervalCount)));
+                            .readBlock(new ReadingQuery(
+                                    cut, firstDevice, endDevice, toMillis(0), toMillis(intervalCount)));
                     for (int device = firstDevice; device < endDevice; device++) {
                         for (int interval = 0; interval < intervalCount; interval++) {
                             if (block.getFlags(device, interval) != ReadingFlags.PRESENT

@@ -122,7 +122,8 @@ class ReadingsLogTest {
         assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 45 * 288 - 1, 1)))
                 .isEqualTo(UploadRejection.EXPIRED);
         assertThat(sink.findRejection(offGridChunk)).isEqualTo(UploadRejection.OFF_GRID);
-        assertThat(sink.submit(createBatch(0, offGridChunk), Priority.CURRENT)).isCompletedExceptionally();
+        assertThat(sink.submitBatch(createBatch(0, offGridChunk), Priority.CURRENT))
+                .isCompletedExceptionally();
         assertThat(log.getStatus().appliedIndex()).isZero();
     }
 
@@ -134,7 +135,7 @@ class ReadingsLogTest {
         readings.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("flushed")));
         pinnedMillis = toMillis(1);
 
-        long cut = append(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(3 * PARTITION - 1)));
+        long cut = appendEntry(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(3 * PARTITION - 1)));
 
         assertThat(readInterval(readings, cut, 0).getEnergyWattHours(0, 0)).isEqualTo(5);
         assertThat(readInterval(readings, cut, 2 * PARTITION).getEnergyWattHours(0, 0))
@@ -148,9 +149,10 @@ class ReadingsLogTest {
     @Test
     void restoresReadingsExpiryCorrectionsAndResultsFromSnapshot() throws IOException {
         uploadChunk(0, createChunk(-1, 1, 2));
-        append(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(0)));
+        appendEntry(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(0)));
         long cut = correctChunk("first", createChunk(1, 3));
-        assertThat(new ResultsLog(log).append(new byte[] {42}).join().result()).containsExactly((byte) (cut + 1));
+        assertThat(new ResultsLog(log).appendEntry(new byte[] {42}).join().result())
+                .containsExactly((byte) (cut + 1));
         var restoredResults = new LastEntryStateMachine();
         ReadingsStateMachine restored = createStateMachine(GRID, restoredResults);
         Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
@@ -180,28 +182,28 @@ class ReadingsLogTest {
 
     private long uploadChunk(int device, ReadingChunk chunk) {
         sink.startCommitInterval();
-        sink.submit(createBatch(device, chunk), Priority.CURRENT).join();
+        sink.submitBatch(createBatch(device, chunk), Priority.CURRENT).join();
         return log.readBarrier().join();
     }
 
     private long correctChunk(String requestId, ReadingChunk chunk) {
-        return append(ReadingsStateMachine.createEntry()
+        return appendEntry(ReadingsStateMachine.createEntry()
                 .setCorrection(CorrectionEntry.newBuilder()
                         .setRecord(CorrectionRecord.newBuilder().setRequestId(requestId))
                         .setPackedChunks(ByteString.copyFrom(packBatch(createBatch(0, chunk))))));
     }
 
-    private long append(ReadingsEntry.Builder entry) {
-        return log.append(entry.build().toByteArray()).join().index();
+    private long appendEntry(ReadingsEntry.Builder entry) {
+        return log.appendEntry(entry.build().toByteArray()).join().index();
     }
 
     private static ReadingBlock readInterval(ReadingsStateMachine source, long cut, int interval) {
-        return source.read(new ReadingQuery(cut, 0, 1, toMillis(interval), toMillis(interval + 1)));
+        return source.readBlock(new ReadingQuery(cut, 0, 1, toMillis(interval), toMillis(interval + 1)));
     }
 
     /** Describes the first three intervals of {@code device}. */
     private static List<String> describeReadings(ReadingsStateMachine source, long cut, int device) {
-        ReadingBlock block = source.read(new ReadingQuery(cut, device, device + 1, toMillis(0), toMillis(3)));
+        ReadingBlock block = source.readBlock(new ReadingQuery(cut, device, device + 1, toMillis(0), toMillis(3)));
         List<String> descriptions = new ArrayList<>();
         for (int offset = 0; offset < block.getIntervalCount(); offset++) {
             int flags = block.getFlags(device, offset);

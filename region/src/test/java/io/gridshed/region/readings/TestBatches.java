@@ -27,7 +27,7 @@ public final class TestBatches {
 
     public static ReadingBatch createBatch(int deviceIndex, ReadingChunk chunk) {
         var batch = new ReadingBatch();
-        batch.add(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length);
+        batch.addChunk(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length);
         return batch;
     }
 

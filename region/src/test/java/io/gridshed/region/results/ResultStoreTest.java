@@ -129,13 +129,13 @@ class ResultStoreTest {
     /** Returns the rejection, or the empty string. */
     private String appendEntry(RegionResultEntry.Builder entry) throws IOException {
         entries.add(entry.build().toByteArray());
-        return ResultEntryOutcome.parseFrom(store.apply(entries.size(), entries.getLast()))
+        return ResultEntryOutcome.parseFrom(store.applyEntry(entries.size(), entries.getLast()))
                 .getRejection();
     }
 
     private void applyEntries(ResultStore replica, int afterIndex, int lastIndex) {
         for (int index = afterIndex + 1; index <= lastIndex; index++) {
-            replica.apply(index, entries.get(index - 1));
+            replica.applyEntry(index, entries.get(index - 1));
         }
     }
 

@@ -63,9 +63,9 @@ final class VerifierBenchmark {
         }
 
         @Override
-        public ReadingBlock read(ReadingQuery query) {
+        public ReadingBlock readBlock(ReadingQuery query) {
             var block = new ReadingBlock(query, INTERVAL_SECONDS);
-            store.read(block);
+            store.fillBlock(block);
             return block;
         }
 
@@ -189,11 +189,11 @@ final class VerifierBenchmark {
                     checkState(chunk.tryAdd(startMillis + offset * 1000L * INTERVAL_SECONDS, wattHours, 0, 0, 0));
                 }
                 byte[] encoded = chunk.build().getEncoded();
-                batch.add(index, encoded, 0, encoded.length);
+                batch.addChunk(index, encoded, 0, encoded.length);
                 if (!batch.hasRoomFor(ReadingChunk.MAX_ENCODED_LENGTH) || index == deviceCount - 1) {
                     ByteBuffer packed = ByteBuffer.allocate(batch.getSizeBytes());
                     batch.writeTo(packed);
-                    store.add(new LoggedBatch(++logIndex, false, packed.array(), Map.of()));
+                    store.addBatch(new LoggedBatch(++logIndex, false, packed.array(), Map.of()));
                     batch = new ReadingBatch();
                 }
             }

@@ -19,19 +19,19 @@ final class AppendSerializer {
             new AtomicReference<>(CompletableFuture.completedFuture(true));
 
     /** Starts {@code write} once all earlier writes have ended. Fails if too many wait; the leader then resends. */
-    <T> CompletableFuture<T> submit(Callable<CompletableFuture<T>> write) {
+    <T> CompletableFuture<T> submitWrite(Callable<CompletableFuture<T>> write) {
         if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new IOException("MAX_QUEUED_COUNT=" + MAX_QUEUED_COUNT + " appends are waiting for the disk"));
         }
         var ended = new CompletableFuture<Boolean>();
-        return tail.getAndSet(ended).thenCompose(_ -> start(write)).whenComplete((_, _) -> {
+        return tail.getAndSet(ended).thenCompose(_ -> startWrite(write)).whenComplete((_, _) -> {
             permits.release();
             ended.complete(true);
         });
     }
 
-    private static <T> CompletableFuture<T> start(Callable<CompletableFuture<T>> write) {
+    private static <T> CompletableFuture<T> startWrite(Callable<CompletableFuture<T>> write) {
         try {
             return write.call();
         } catch (Exception e) {

@@ -12,7 +12,7 @@ final class AppliedPosition {
 
     private record Waiter(TermIndex target, CompletableFuture<Long> appliedIndex) {}
 
-    TermIndex get() {
+    TermIndex getPosition() {
         return position;
     }
 
@@ -20,7 +20,7 @@ final class AppliedPosition {
      * Returns a future of the applied index, which completes at an entry whose (term, index) is at least {@code target}.
      * If the target was never committed, the first entry of the next term qualifies. The caller cancels it on a timeout.
      */
-    synchronized CompletableFuture<Long> await(TermIndex target) {
+    synchronized CompletableFuture<Long> awaitPosition(TermIndex target) {
         if (position.compareTo(target) >= 0) {
             return CompletableFuture.completedFuture(position.getIndex());
         }
@@ -30,7 +30,7 @@ final class AppliedPosition {
         return waiter.appliedIndex();
     }
 
-    void advance(TermIndex newPosition) {
+    void advancePosition(TermIndex newPosition) {
         List<Waiter> reached;
         synchronized (this) {
             position = newPosition;

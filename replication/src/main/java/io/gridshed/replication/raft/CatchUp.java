@@ -44,7 +44,7 @@ final class CatchUp {
      * Blocks until the replica has applied a no-op that it proposed after its start, and with it every entry that was
      * committed before.
      */
-    void run(Supplier<CompletableFuture<?>> noOpAppender) throws InterruptedException {
+    void runUntilReady(Supplier<CompletableFuture<?>> noOpAppender) throws InterruptedException {
         while (!voteFilter.isOpen()) {
             queryPeers();
             Thread.sleep(voteFilter.isOpen() ? Duration.ZERO : POLL_INTERVAL);
@@ -87,7 +87,7 @@ final class CatchUp {
                 .flatMap(status -> RatisTypes.getVoterSets(status).stream())
                 .flatMap(List::stream)
                 .forEach(knownPeers::add);
-        switch (RestartRule.evaluate(options.nodeId(), replies, haveOldElectionsEnded, fenceTerm)) {
+        switch (RestartRule.evaluateReplies(options.nodeId(), replies, haveOldElectionsEnded, fenceTerm)) {
             case RestartRule.Bounds bounds -> voteFilter.updateBounds(bounds);
             case RestartRule.Fence fence -> requestFence(fence);
             case RestartRule.Wait wait -> reportWaiting(wait.reason());

@@ -17,7 +17,7 @@ record Envelope(long proposerId, long sequence, long term, boolean hasPayload) {
     private static final byte FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 + 3 * Long.BYTES;
 
-    static byte[] encode(long proposerId, long sequence, long term, byte @Nullable [] payload) {
+    static byte[] encodeEnvelope(long proposerId, long sequence, long term, byte @Nullable [] payload) {
         ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + (payload == null ? 0 : payload.length))
                 .put(FORMAT_VERSION)
                 .putLong(proposerId)
@@ -28,7 +28,7 @@ record Envelope(long proposerId, long sequence, long term, boolean hasPayload) {
     }
 
     /** Reads the header and leaves {@code buffer} at the payload. */
-    static Envelope decode(ByteBuffer buffer) {
+    static Envelope decodeEnvelope(ByteBuffer buffer) {
         byte formatVersion = buffer.get();
         checkState(formatVersion == FORMAT_VERSION, "Log entry has unsupported formatVersion=%s", formatVersion);
         return new Envelope(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0);

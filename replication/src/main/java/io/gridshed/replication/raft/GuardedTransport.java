@@ -75,7 +75,7 @@ final class GuardedTransport implements ServerFactory {
 
     /** Makes this replica refuse appends up to {@code term}, for good. Appends in progress end first. */
     CompletableFuture<?> fenceTerm(long term) {
-        return serializer.submit(() -> {
+        return serializer.submitWrite(() -> {
             directory.fenceTerm(term);
             return CompletableFuture.completedFuture(true);
         });
@@ -146,7 +146,7 @@ final class GuardedTransport implements ServerFactory {
         AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
-                : serializer.submit(() -> {
+                : serializer.submitWrite(() -> {
                     // A fence may have been queued ahead of this request.
                     checkLeaderTerm(request.getLeaderTerm());
                     return server.appendEntriesAsync(corrected);
@@ -215,7 +215,7 @@ final class GuardedTransport implements ServerFactory {
         checkAddressee(server, request.getServerRequest());
         var groupId = ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId());
         // Installation discards queued log writes without completing them, so it must not overlap an append.
-        CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submit(() -> {
+        CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submitWrite(() -> {
             checkLeaderTerm(request.getLeaderTerm());
             if (server.getDivision(groupId).getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
                 throw new IOException("The previous snapshot is still being restored");

@@ -140,7 +140,8 @@ final class LocalReplica {
     /** Appends an enveloped entry if this replica leads. Returns a future of true if it certainly did not. */
     CompletableFuture<Boolean> proposeEntry(byte[] entry) {
         if (!getInfo().isLeaderReady()
-                || Envelope.decode(ByteBuffer.wrap(entry)).term() != getInfo().getCurrentTerm()) {
+                || Envelope.decodeEnvelope(ByteBuffer.wrap(entry)).term()
+                        != getInfo().getCurrentTerm()) {
             return CompletableFuture.completedFuture(true);
         }
         RaftClientRequest request = RaftClientRequest.newBuilder()

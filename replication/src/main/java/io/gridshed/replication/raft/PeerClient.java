@@ -71,7 +71,8 @@ final class PeerClient implements AutoCloseable {
             Connection connection = getConnection(peer);
             stream = connection.statusStream;
             if (stream == null || stream.isClosed()) {
-                stream = StatusStream.start(createCall(connection, protocol.getStatusMethod(), CallOptions.DEFAULT));
+                stream = StatusStream.startStream(
+                        createCall(connection, protocol.getStatusMethod(), CallOptions.DEFAULT));
                 connection.statusStream = stream;
             }
         }

@@ -82,12 +82,12 @@ final class PeerProtocol {
                 .addMethod(
                         changeMembersMethod,
                         createHandler(request -> replica.get()
-                                .changeMembers(RatisTypes.toLogPeers(parse(MemberList.parser(), request)))
+                                .changeMembers(RatisTypes.toLogPeers(parseMessage(MemberList.parser(), request)))
                                 .thenApply(_ -> EMPTY)))
                 .build();
     }
 
-    static <T> T parse(Parser<T> parser, byte[] bytes) {
+    static <T> T parseMessage(Parser<T> parser, byte[] bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

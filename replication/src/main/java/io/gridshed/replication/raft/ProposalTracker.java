@@ -39,7 +39,7 @@ final class ProposalTracker {
     @FunctionalInterface
     interface Sender {
         /** Returns a future of true if the leader certainly did not append {@code entry}. */
-        CompletableFuture<Boolean> send(byte[] entry);
+        CompletableFuture<Boolean> sendEntry(byte[] entry);
     }
 
     private static final class Proposal {
@@ -65,7 +65,7 @@ final class ProposalTracker {
     }
 
     /** Queues {@code payload}, or a no-op if it is null, for the next {@link #sendQueued}. */
-    synchronized CompletableFuture<AppliedEntry> add(byte @Nullable [] payload) {
+    synchronized CompletableFuture<AppliedEntry> addProposal(byte @Nullable [] payload) {
         if (isClosed || pending.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
             return CompletableFuture.failedFuture(new LogUnavailableException("Log " + groupName
                     + (isClosed
@@ -86,7 +86,7 @@ final class ProposalTracker {
     @SuppressWarnings("FutureReturnValueIgnored") // After a transport error the attempt stays in flight.
     void sendQueued(long term, Sender sender) {
         for (Proposal proposal : markInFlight(term)) {
-            sender.send(Envelope.encode(proposerId, proposal.sequence, term, proposal.payload))
+            sender.sendEntry(Envelope.encodeEnvelope(proposerId, proposal.sequence, term, proposal.payload))
                     .thenAccept(isRefused -> {
                         if (isRefused) {
                             requeueProposal(proposal, term);

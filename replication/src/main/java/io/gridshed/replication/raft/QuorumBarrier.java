@@ -104,7 +104,7 @@ final class QuorumBarrier {
                 .thenCompose(this::readQuorum)
                 .thenCompose(entry -> {
                     hasMajority.complete(true);
-                    CompletableFuture<Long> applied = appliedPosition.await(entry);
+                    CompletableFuture<Long> applied = appliedPosition.awaitPosition(entry);
                     round.whenComplete((_, _) -> applied.cancel(false));
                     return applied;
                 })
@@ -129,9 +129,9 @@ final class QuorumBarrier {
                 .distinct()
                 .toList();
         var tally = new Tally(voterSets, others.size() + 1);
-        tally.add(localStatus);
+        tally.addStatus(localStatus);
         for (LogPeer peer : others) {
-            peers.getStatus(peer).whenComplete((status, _) -> tally.add(status));
+            peers.getStatus(peer).whenComplete((status, _) -> tally.addStatus(status));
         }
         return tally.highestEntry;
     }
@@ -156,7 +156,7 @@ final class QuorumBarrier {
             outstandingCount = replyCount;
         }
 
-        synchronized void add(@Nullable ReplicaStatus status) {
+        synchronized void addStatus(@Nullable ReplicaStatus status) {
             outstandingCount--;
             if (status != null && status.getIsReady()) {
                 lastEntries.put(status.getNodeId(), RatisTypes.getLastEntry(status));

@@ -110,7 +110,7 @@ public final class RaftLog implements ReplicatedLog {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
             var snapshots = new SnapshotStore(directory.getGroupDirectory());
             snapshots.init(storage);
-            snapshots.write(TermIndex.valueOf(term, lastIndex), snapshot);
+            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), snapshot);
         }
         DurableFiles.syncTree(directory.getRoot());
         directory.markInitialized();
@@ -135,7 +135,7 @@ public final class RaftLog implements ReplicatedLog {
      *
      * @throws UncheckedIOException if the port is taken, or the directory is locked or corrupt
      */
-    public static ReplicatedLog start(LogOptions options, StateMachine stateMachine) {
+    public static ReplicatedLog startLog(LogOptions options, StateMachine stateMachine) {
         RatisSettings.disableProcessExit();
         RaftLog log = null;
         try {
@@ -222,7 +222,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<AppliedEntry> append(byte[] entry) {
+    public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
         return proposeEntry(entry);
     }
@@ -248,7 +248,7 @@ public final class RaftLog implements ReplicatedLog {
                 leadership.isLeader(),
                 replica.findLeader().map(LogPeer::nodeId).orElse(null),
                 replica.getInfo().getCurrentTerm(),
-                adapter.getAppliedPosition().get().getIndex(),
+                adapter.getAppliedPosition().getPosition().getIndex(),
                 replica.getMembers());
     }
 
@@ -334,7 +334,7 @@ public final class RaftLog implements ReplicatedLog {
 
     private void catchUp() {
         try {
-            new CatchUp(options, replica, peers, voteFilter).run(() -> proposeEntry(null));
+            new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
@@ -347,7 +347,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     private CompletableFuture<AppliedEntry> proposeEntry(byte @Nullable [] payload) {
-        CompletableFuture<AppliedEntry> result = proposals.add(payload);
+        CompletableFuture<AppliedEntry> result = proposals.addProposal(payload);
         scheduleSend();
         return result;
     }

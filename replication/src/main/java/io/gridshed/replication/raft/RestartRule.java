@@ -43,7 +43,7 @@ public final class RestartRule {
      *     previous process voted has ended
      * @param previousFenceTerm the term of the first {@link Fence} since the start, or 0
      */
-    public static Decision evaluate(
+    public static Decision evaluateReplies(
             String nodeId, Map<String, ReplicaStatus> statuses, boolean haveOldElectionsEnded, long previousFenceTerm) {
         Collection<ReplicaStatus> replies = statuses.values();
         ReplicaStatus newest = replies.stream()

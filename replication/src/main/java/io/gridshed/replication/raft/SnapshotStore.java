@@ -80,7 +80,7 @@ final class SnapshotStore implements StateMachineStorage {
     }
 
     /** Writes and publishes {@code snapshot}, then deletes older ones. */
-    void write(TermIndex lastEntry, StateMachine.Snapshot snapshot) throws IOException {
+    void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot) throws IOException {
         Path dataDirectory = Files.createDirectories(stagingDirectory.resolve(DATA_DIRECTORY));
         snapshot.writeTo(dataDirectory);
         var manifest = SnapshotManifest.newBuilder()

@@ -90,13 +90,13 @@ final class StateMachineAdapter extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         try {
             ByteBuffer data = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
-            Envelope envelope = Envelope.decode(data);
+            Envelope envelope = Envelope.decodeEnvelope(data);
             boolean isValid = envelope.term() == entry.getTerm();
             byte[] result = NO_RESULT;
             if (isValid && envelope.hasPayload()) {
                 byte[] payload = new byte[data.remaining()];
                 data.get(payload);
-                result = stateMachine.apply(entry.getIndex(), payload);
+                result = stateMachine.applyEntry(entry.getIndex(), payload);
                 entryCountSinceSnapshot++;
                 bytesSinceSnapshot += payload.length;
             }
@@ -124,7 +124,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         if (proposals.advanceAppliedTerm(entry.getTerm())) {
             listener.onLeaderChange();
         }
-        appliedPosition.advance(entry);
+        appliedPosition.advancePosition(entry);
     }
 
     private void startSnapshotIfDue() {
@@ -137,7 +137,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         isSnapshotRequested.set(false);
         entryCountSinceSnapshot = 0;
         bytesSinceSnapshot = 0;
-        TermIndex lastEntry = appliedPosition.get();
+        TermIndex lastEntry = appliedPosition.getPosition();
         startedSnapshotIndex = lastEntry.getIndex();
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
         snapshotWrite = CompletableFuture.runAsync(
@@ -148,7 +148,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot) {
         try {
             long previousIndex = snapshots.getLastEntry().getIndex();
-            snapshots.write(lastEntry, snapshot);
+            snapshots.writeSnapshot(lastEntry, snapshot);
             // The entries since the previous snapshot stay, so that a follower slightly behind needs no snapshot.
             var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(previousIndex);
         } catch (IOException | RuntimeException | Error e) {

@@ -22,7 +22,7 @@ final class StatusStream extends ClientCall.Listener<byte[]> {
         this.call = call;
     }
 
-    static StatusStream start(ClientCall<byte[], byte[]> call) {
+    static StatusStream startStream(ClientCall<byte[], byte[]> call) {
         var stream = new StatusStream(call);
         call.start(stream, new Metadata());
         call.request(Integer.MAX_VALUE);
@@ -53,7 +53,7 @@ final class StatusStream extends ClientCall.Listener<byte[]> {
 
     @Override
     public void onMessage(byte[] message) {
-        pending.remove().reply().complete(PeerProtocol.parse(ReplicaStatus.parser(), message));
+        pending.remove().reply().complete(PeerProtocol.parseMessage(ReplicaStatus.parser(), message));
     }
 
     @Override

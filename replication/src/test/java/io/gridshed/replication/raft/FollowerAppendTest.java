@@ -48,8 +48,8 @@ class FollowerAppendTest {
                 diskResumed.join();
                 return true;
             });
-            group.start(0);
-            ManagedChannel channel = connect(group.getOptions(0));
+            group.startNodes(0);
+            ManagedChannel channel = openChannel(group.getOptions(0));
             try (var peers = new PeerClient(group.getOptions(0))) {
                 CompletableFuture<AppendEntriesReplyProto> original = sendEntries(channel, TERM, 2, -1);
                 awaitCondition()
@@ -79,8 +79,8 @@ class FollowerAppendTest {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
             RaftLog.createGroup(group.getOptions(0));
             RaftLog.acceptDataLoss(group.getOptions(0));
-            group.start(0);
-            ManagedChannel channel = connect(group.getOptions(0));
+            group.startNodes(0);
+            ManagedChannel channel = openChannel(group.getOptions(0));
             try {
                 getResult(sendEntries(channel, TERM, 1, -1));
                 assertThat(getResult(sendEntries(channel, TERM + 1, 0, 0)).getFollowerCommit())
@@ -103,8 +103,8 @@ class FollowerAppendTest {
                 var peers = new PeerClient(group.getOptions(2))) {
             RaftLog.createGroup(group.getOptions(0));
             RaftLog.acceptDataLoss(group.getOptions(0));
-            group.start(0);
-            ManagedChannel channel = connect(group.getOptions(0));
+            group.startNodes(0);
+            ManagedChannel channel = openChannel(group.getOptions(0));
             try {
                 getResult(sendEntries(channel, TERM, 1, -1));
                 getResult(peers.fenceTerm(group.getPeer(0), TERM, TestGroup.TIMEOUT));
@@ -113,10 +113,10 @@ class FollowerAppendTest {
                 channel.shutdownNow();
             }
 
-            group.stop(0);
+            group.stopNodes(0);
             RaftLog.acceptDataLoss(group.getOptions(0));
-            group.start(0);
-            ManagedChannel newChannel = connect(group.getOptions(0));
+            group.startNodes(0);
+            ManagedChannel newChannel = openChannel(group.getOptions(0));
             try {
                 assertRefusedWithHigherTerm(getResult(sendEntries(newChannel, TERM, 2, -1)));
                 assertThat(getResult(sendEntries(newChannel, TERM + 1, 2, -1)).getMatchIndex())
@@ -133,7 +133,7 @@ class FollowerAppendTest {
         assertThat(reply.getMatchIndex()).isNegative();
     }
 
-    private static ManagedChannel connect(LogOptions options) {
+    private static ManagedChannel openChannel(LogOptions options) {
         return NettyChannelBuilder.forAddress(
                         TestGroup.HOST, options.getLocalPeer().port())
                 .proxyDetector(_ -> null)
@@ -158,7 +158,7 @@ class FollowerAppendTest {
                     .setIndex(index)
                     .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
                             .setClientId(ClientId.randomId().toByteString())
-                            .setLogData(ByteString.copyFrom(Envelope.encode(0, index, term, null)))));
+                            .setLogData(ByteString.copyFrom(Envelope.encodeEnvelope(0, index, term, null)))));
         }
         var reply = new CompletableFuture<AppendEntriesReplyProto>();
         RaftServerProtocolServiceGrpc.newStub(channel)

@@ -20,7 +20,7 @@ final class ListStateMachine implements StateMachine {
     private volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
 
     @Override
-    public synchronized byte[] apply(long index, byte[] entry) {
+    public synchronized byte[] applyEntry(long index, byte[] entry) {
         String value = new String(entry, UTF_8).strip();
         if (value.equals(INVALID_ENTRY)) {
             throw new IllegalStateException("Cannot apply index=" + index);

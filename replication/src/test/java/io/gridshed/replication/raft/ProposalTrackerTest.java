@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ProposalTrackerTest {
     private final ProposalTracker tracker = new ProposalTracker("test", Duration.ZERO);
     private final List<Envelope> attempts = new ArrayList<>();
-    private final CompletableFuture<AppliedEntry> result = tracker.add(new byte[1]);
+    private final CompletableFuture<AppliedEntry> result = tracker.addProposal(new byte[1]);
 
     @Test
     void resendsOnlyAfterEntryOfLaterTermIsApplied() {
@@ -52,7 +52,7 @@ class ProposalTrackerTest {
 
     private void sendProposal(long term, CompletableFuture<Boolean> isRefused) {
         tracker.sendQueued(term, entry -> {
-            attempts.add(Envelope.decode(ByteBuffer.wrap(entry)));
+            attempts.add(Envelope.decodeEnvelope(ByteBuffer.wrap(entry)));
             return isRefused;
         });
     }

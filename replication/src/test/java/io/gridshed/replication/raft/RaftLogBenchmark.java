@@ -26,7 +26,7 @@ final class RaftLogBenchmark {
                 for (int node : new int[] {leader, (leader + 1) % 3}) {
                     ReplicatedLog log = group.getLog(node);
                     String role = node == leader ? "leader" : "follower";
-                    measureBarrier("no-op entry, " + role, () -> log.append(new byte[0]));
+                    measureBarrier("no-op entry, " + role, () -> log.appendEntry(new byte[0]));
                     measureBarrier("quorum read, " + role, log::readBarrier);
                 }
             }
@@ -62,7 +62,7 @@ final class RaftLogBenchmark {
         ReplicatedLog survivor = group.getLog((leader + 1) % 3);
         ReplicatedLog stopping = group.getLog(leader);
         var stopwatch = Stopwatch.createStarted();
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(() -> group.stop(leader));
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(() -> group.stopNodes(leader));
         while (stopping.getStatus().isReady()) {
             Thread.onSpinWait();
         }
@@ -70,13 +70,13 @@ final class RaftLogBenchmark {
         Duration barrierTime = stopwatch.elapsed();
         long term = survivor.getStatus().term();
         do {
-            survivor.append(new byte[0]).join();
+            survivor.appendEntry(new byte[0]).join();
         } while (survivor.getStatus().term() == term);
         System.out.printf(
                 "Leader stopped: first barrier after %d ms, first commit of the next term after %d ms%n",
                 barrierTime.toMillis(), stopwatch.elapsed().toMillis());
         stopped.join();
-        group.start(leader);
+        group.startNodes(leader);
         group.awaitReady(leader);
     }
 

@@ -30,17 +30,17 @@ class RaftLogTest {
             List<String> expected = new ArrayList<>();
             for (int node = 0; node < 3; node++) {
                 expected.add("from " + node);
-                AppliedEntry entry = group.append(node, expected.getLast());
+                AppliedEntry entry = group.appendValue(node, expected.getLast());
 
                 assertThat(entry.result()).asString(UTF_8).isEqualTo(Integer.toString(expected.size()));
                 assertThat(group.getStateMachine(node).getValues()).isEqualTo(expected);
-                assertThat(group.read((node + 1) % 3)).isEqualTo(expected);
+                assertThat(group.readValues((node + 1) % 3)).isEqualTo(expected);
             }
 
             int follower = (group.awaitLeader() + 1) % 3;
-            group.append(follower, "x" + " ".repeat(ReplicatedLog.MAX_ENTRY_BYTES - 1));
-            assertThat(group.read(0)).endsWith("x");
-            assertThatThrownBy(() -> group.getLog(0).append(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1]))
+            group.appendValue(follower, "x" + " ".repeat(ReplicatedLog.MAX_ENTRY_BYTES - 1));
+            assertThat(group.readValues(0)).endsWith("x");
+            assertThatThrownBy(() -> group.getLog(0).appendEntry(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1]))
                     .hasMessageContaining("MAX_ENTRY_BYTES");
         }
     }
@@ -56,8 +56,8 @@ class RaftLogTest {
             Runnable appendSeveral = () -> {
                 for (int i = 0; i < 20; i++) {
                     expected.add("value " + expected.size());
-                    appends.add(
-                            group.getLog(firstLeader).append(expected.getLast().getBytes(UTF_8)));
+                    appends.add(group.getLog(firstLeader)
+                            .appendEntry(expected.getLast().getBytes(UTF_8)));
                 }
             };
 
@@ -69,11 +69,11 @@ class RaftLogTest {
             });
             int secondLeader = awaitCondition().until(group::awaitLeader, leader -> leader != firstLeader);
             appendSeveral.run();
-            group.stop(secondLeader);
+            group.stopNodes(secondLeader);
             appendSeveral.run();
 
             appends.forEach(TestGroup::getResult);
-            assertThat(group.read(firstLeader)).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(group.readValues(firstLeader)).containsExactlyInAnyOrderElementsOf(expected);
             assertThat(notifications).startsWith(true, false);
         }
     }
@@ -83,14 +83,14 @@ class RaftLogTest {
     void refusesBarrierOnLeaderWithoutMajority() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
             int leader = group.awaitLeader();
-            group.append(leader, "a");
-            group.read(leader);
+            group.appendValue(leader, "a");
+            group.readValues(leader);
 
             List<ReplicatedLog> followers = List.of(group.getLog((leader + 1) % 3), group.getLog((leader + 2) % 3));
 
             // The barrier starts as soon as the followers stop answering, while the leader still believes in itself.
             var stopped = CompletableFuture.runAsync(
-                    () -> group.stop((leader + 1) % 3, (leader + 2) % 3), Thread.ofPlatform()::start);
+                    () -> group.stopNodes((leader + 1) % 3, (leader + 2) % 3), Thread.ofPlatform()::start);
             awaitCondition()
                     .until(() ->
                             followers.stream().noneMatch(log -> log.getStatus().isReady()));
@@ -104,23 +104,23 @@ class RaftLogTest {
     @Test
     void barriersAppendNothing() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
-            long index = group.append(0, "a").index();
+            long index = group.appendValue(0, "a").index();
 
             for (int i = 0; i < 20; i++) {
                 assertThat(getResult(group.getLog(0).readBarrier())).isEqualTo(index);
             }
-            assertThat(group.append(0, "b").index()).isEqualTo(index + 1);
+            assertThat(group.appendValue(0, "b").index()).isEqualTo(index + 1);
         }
     }
 
     @Test
     void replacesLostVoterUnderNewIdAndAddsNonVoter() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
-            group.append(0, "before");
-            group.stop(2);
+            group.appendValue(0, "before");
+            group.stopNodes(2);
             int replacement = group.addReplacement(2);
             int nonVoter = group.addPeer(false);
-            group.start(replacement, nonVoter);
+            group.startNodes(replacement, nonVoter);
             // The leader still sends to the lost voter's address. The replacement must not answer in its name.
             awaitCondition()
                     .during(Duration.ofSeconds(3))
@@ -132,11 +132,11 @@ class RaftLogTest {
                     .ignoreExceptions()
                     .until(() -> getResult(group.getLog(0).changeMembers(members)) == null);
             group.awaitReady(replacement, nonVoter);
-            group.stop(0);
-            group.append(nonVoter, "after");
+            group.stopNodes(0);
+            group.appendValue(nonVoter, "after");
 
-            assertThat(group.read(replacement)).containsExactly("before", "after");
-            assertThat(group.read(nonVoter)).containsExactly("before", "after");
+            assertThat(group.readValues(replacement)).containsExactly("before", "after");
+            assertThat(group.readValues(nonVoter)).containsExactly("before", "after");
             assertThat(group.getLog(1).getStatus().members()).isEqualTo(members);
         }
     }
@@ -144,7 +144,7 @@ class RaftLogTest {
     @Test
     void stopsWhenStateMachineThrows() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
-            assertThatThrownBy(() -> group.append(0, ListStateMachine.INVALID_ENTRY))
+            assertThatThrownBy(() -> group.appendValue(0, ListStateMachine.INVALID_ENTRY))
                     .hasMessageContaining("closed");
 
             awaitCondition().until(() -> group.getFatalError(0) != null);
@@ -158,7 +158,7 @@ class RaftLogTest {
     void refusesPeerWithForeignCertificate() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
             LogOptions member = group.getOptions(0);
-            LogOptions.TlsFiles foreign = TestCertificates.create(directory.resolve("foreign"));
+            LogOptions.TlsFiles foreign = TestCertificates.createTlsFiles(directory.resolve("foreign"));
             var stranger = new LogOptions(
                     member.groupName(),
                     member.nodeId(),

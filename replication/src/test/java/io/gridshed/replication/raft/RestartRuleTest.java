@@ -25,9 +25,9 @@ import org.junit.jupiter.api.Test;
 class RestartRuleTest {
     @Test
     void needsBothPeersOfThree() {
-        assertThat(evaluate(createStatus("a", "abc", 5), createStatus("b", "abc", 5)))
+        assertThat(evaluateReplies(createStatus("a", "abc", 5), createStatus("b", "abc", 5)))
                 .isInstanceOf(Wait.class);
-        assertThat(evaluate(
+        assertThat(evaluateReplies(
                         createStatus("a", "abc", 5),
                         createStatus("b", "abc", 9),
                         createStatus("c", "abc", 7).setTerm(4)))
@@ -40,13 +40,15 @@ class RestartRuleTest {
         var second = createStatus("b", "abcde", 5);
         var third = createStatus("c", "abcde", 5);
 
-        assertThat(evaluate(self, second, third)).isInstanceOf(Wait.class);
-        assertThat(evaluate(self, second, third, createEmptyStatus("d"))).isInstanceOf(Wait.class);
-        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5).setLeaderId("e")))
+        assertThat(evaluateReplies(self, second, third)).isInstanceOf(Wait.class);
+        assertThat(evaluateReplies(self, second, third, createEmptyStatus("d"))).isInstanceOf(Wait.class);
+        assertThat(evaluateReplies(
+                        self, second, third, createStatus("d", "abcde", 5).setLeaderId("e")))
                 .isInstanceOf(Wait.class);
-        assertThat(evaluate(self, second, third, createStatus("d", "abcde", 5).setLeaderId("d")))
+        assertThat(evaluateReplies(
+                        self, second, third, createStatus("d", "abcde", 5).setLeaderId("d")))
                 .isInstanceOf(Bounds.class);
-        assertThat(RestartRule.evaluate(
+        assertThat(RestartRule.evaluateReplies(
                         "a",
                         indexById(
                                 self,
@@ -64,11 +66,11 @@ class RestartRuleTest {
         var second = createStatus("b", "abcde", 5).setFencedTerm(2);
         var third = createStatus("c", "abcde", 5).setFencedTerm(1);
         var fourth = createStatus("d", "abcde", 5);
-        assertThat(evaluate(self, second, third, fourth)).isEqualTo(new Fence(2, List.of("c", "d")));
+        assertThat(evaluateReplies(self, second, third, fourth)).isEqualTo(new Fence(2, List.of("c", "d")));
 
         third.setFencedTerm(2);
         fourth.setFencedTerm(2).setTerm(3);
-        assertThat(RestartRule.evaluate("a", indexById(self, second, third, fourth), true, 2))
+        assertThat(RestartRule.evaluateReplies("a", indexById(self, second, third, fourth), true, 2))
                 .isEqualTo(new Bounds(3, TermIndex.valueOf(2, 5)));
     }
 
@@ -95,15 +97,16 @@ class RestartRuleTest {
 
     @Test
     void waitsWhenMajorityOfDisksIsEmpty() {
-        assertThat(evaluate(createStatus("a", "abc", 5), createEmptyStatus("b"), createEmptyStatus("c")))
+        assertThat(evaluateReplies(createStatus("a", "abc", 5), createEmptyStatus("b"), createEmptyStatus("c")))
                 .isInstanceOf(Wait.class);
-        assertThat(evaluate(createEmptyStatus("a"), createStatus("b", "abc", 5), createStatus("c", "abc", 5)))
+        assertThat(evaluateReplies(createEmptyStatus("a"), createStatus("b", "abc", 5), createStatus("c", "abc", 5)))
                 .isInstanceOf(Bounds.class);
     }
 
     @Test
     void usesMembershipOfNewestLog() {
-        assertThat(evaluate(createStatus("a", "abc", 5), createStatus("b", "abd", 9), createStatus("c", "abc", 5)))
+        assertThat(evaluateReplies(
+                        createStatus("a", "abc", 5), createStatus("b", "abd", 9), createStatus("c", "abc", 5)))
                 .isInstanceOf(Wait.class);
     }
 
@@ -147,8 +150,8 @@ class RestartRuleTest {
         return ReplicaStatus.newBuilder().setNodeId(nodeId).setLastEntryIndex(-1);
     }
 
-    private static Decision evaluate(ReplicaStatus.Builder... statuses) {
-        return RestartRule.evaluate("a", indexById(statuses), true, 0);
+    private static Decision evaluateReplies(ReplicaStatus.Builder... statuses) {
+        return RestartRule.evaluateReplies("a", indexById(statuses), true, 0);
     }
 
     private static Map<String, ReplicaStatus> indexById(ReplicaStatus.Builder... statuses) {

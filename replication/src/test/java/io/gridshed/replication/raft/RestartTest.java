@@ -22,24 +22,24 @@ class RestartTest {
     @Test
     void keepsAcknowledgedEntryAfterDiskRollback() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
-            group.append(0, "event");
-            group.read(1);
-            group.read(2);
-            group.stop(1);
+            group.appendValue(0, "event");
+            group.readValues(1);
+            group.readValues(2);
+            group.stopNodes(1);
             group.saveDisk(1);
-            group.start(1);
+            group.startNodes(1);
             group.awaitReady(1);
-            group.stop(2);
-            group.append(0, "cancel");
-            group.stop(0, 1);
+            group.stopNodes(2);
+            group.appendValue(0, "cancel");
+            group.stopNodes(0, 1);
             group.rollBackDisk(1);
 
-            group.start(1, 2);
+            group.startNodes(1, 2);
             assertNoLeaderEmerges(group, 1, 2);
-            group.start(0);
+            group.startNodes(0);
 
             for (int node = 0; node < 3; node++) {
-                assertThat(group.read(node)).containsExactly("event", "cancel");
+                assertThat(group.readValues(node)).containsExactly("event", "cancel");
             }
         }
     }
@@ -49,23 +49,23 @@ class RestartTest {
         try (var group = TestGroup.startVoters(directory, 3)) {
             int leader = group.awaitLeader();
             int follower = (leader + 1) % 3;
-            group.append(follower, "a");
-            group.stop(follower);
+            group.appendValue(follower, "a");
+            group.stopNodes(follower);
             group.eraseDisk(follower);
 
-            group.start(follower);
-            assertThat(group.read(follower)).containsExactly("a");
+            group.startNodes(follower);
+            assertThat(group.readValues(follower)).containsExactly("a");
 
-            group.stop(leader);
-            group.append(follower, "b");
-            assertThat(group.read((leader + 2) % 3)).containsExactly("a", "b");
+            group.stopNodes(leader);
+            group.appendValue(follower, "b");
+            assertThat(group.readValues((leader + 2) % 3)).containsExactly("a", "b");
         }
     }
 
     @Test
     void neverFoundsGroupOnEmptyDirectories() throws IOException {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
-            group.start(0, 1, 2);
+            group.startNodes(0, 1, 2);
 
             assertNoLeaderEmerges(group, 0, 1, 2);
         }
@@ -74,28 +74,28 @@ class RestartTest {
     @Test
     void fiveVotersServeWithOneDownAndAnotherRestartedEmpty() throws IOException {
         try (var group = TestGroup.startVoters(directory, 5)) {
-            group.append(0, "a");
-            group.stop(3, 4);
-            group.append(0, "b");
+            group.appendValue(0, "a");
+            group.stopNodes(3, 4);
+            group.appendValue(0, "b");
             group.eraseDisk(3);
 
-            group.start(3);
+            group.startNodes(3);
 
-            assertThat(group.read(3)).containsExactly("a", "b");
+            assertThat(group.readValues(3)).containsExactly("a", "b");
         }
     }
 
     @Test
     void fourOfFiveVotersFenceTermOfSilentLeaderAndRecover() throws IOException {
         try (var group = TestGroup.startVoters(directory, 5)) {
-            group.append(0, "a");
+            group.appendValue(0, "a");
             int leader = group.awaitLeader();
             long leaderTerm = group.getLog(leader).getStatus().term();
             int[] others = IntStream.range(0, 5).filter(node -> node != leader).toArray();
-            group.stop(0, 1, 2, 3, 4);
-            group.start(others);
+            group.stopNodes(0, 1, 2, 3, 4);
+            group.startNodes(others);
 
-            assertThat(group.read(others[0])).containsExactly("a");
+            assertThat(group.readValues(others[0])).containsExactly("a");
             try (var peers = new PeerClient(group.getOptions(leader))) {
                 assertThat(IntStream.of(others)
                                 .mapToLong(node -> TestGroup.getResult(peers.getStatus(group.getPeer(node)))
@@ -104,8 +104,8 @@ class RestartTest {
                                 .count())
                         .isGreaterThanOrEqualTo(3);
             }
-            group.start(leader);
-            assertThat(group.read(leader)).containsExactly("a");
+            group.startNodes(leader);
+            assertThat(group.readValues(leader)).containsExactly("a");
         }
     }
 
@@ -119,9 +119,9 @@ class RestartTest {
                 TestGroup.getResult(peers.fenceTerm(group.getPeer(follower), fencedTerm, TestGroup.TIMEOUT));
             }
 
-            group.append(leader, "a");
+            group.appendValue(leader, "a");
 
-            assertThat(group.read(follower)).containsExactly("a");
+            assertThat(group.readValues(follower)).containsExactly("a");
             assertThat(group.getLog(follower).getStatus().term()).isGreaterThan(fencedTerm);
         }
     }
@@ -129,13 +129,13 @@ class RestartTest {
     @Test
     void servesWithoutLostVoterOnceOperatorAcceptsDataLoss() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
-            group.append(0, "a");
-            group.stop(1, 2);
+            group.appendValue(0, "a");
+            group.stopNodes(1, 2);
 
             RaftLog.acceptDataLoss(group.getOptions(1));
-            group.start(1);
+            group.startNodes(1);
 
-            assertThat(group.read(1)).containsExactly("a");
+            assertThat(group.readValues(1)).containsExactly("a");
         }
     }
 
@@ -146,7 +146,7 @@ class RestartTest {
             assertThatThrownBy(() -> RaftLog.createGroup(group.getOptions(0))).hasMessageContaining("is not empty");
 
             Files.move(group.getDirectory(0), group.getDirectory(1));
-            assertThatThrownBy(() -> group.start(1)).hasMessageContaining("node=n0");
+            assertThatThrownBy(() -> group.startNodes(1)).hasMessageContaining("node=n0");
         }
     }
 

@@ -28,17 +28,17 @@ class SnapshotTest {
         try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
             List<String> expected = appendUntilCompacted(group, 3);
             int follower = (group.awaitLeader() + 1) % 3;
-            group.stop(follower);
+            group.stopNodes(follower);
             group.eraseDisk(follower);
 
-            group.start(follower);
-            assertThat(group.read(follower)).isEqualTo(expected);
+            group.startNodes(follower);
+            assertThat(group.readValues(follower)).isEqualTo(expected);
             assertThat(group.getStateMachine(follower).getRestoreCount()).isPositive();
 
-            group.stop(0, 1, 2);
-            group.start(0, 1, 2);
+            group.stopNodes(0, 1, 2);
+            group.startNodes(0, 1, 2);
             for (int node = 0; node < 3; node++) {
-                assertThat(group.read(node)).isEqualTo(expected);
+                assertThat(group.readValues(node)).isEqualTo(expected);
             }
         }
     }
@@ -46,26 +46,26 @@ class SnapshotTest {
     @Test
     void restoresAGroupFromAnExportedSnapshotAndRefillsAnErasedDisk() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
-            group.append(0, "exported");
+            group.appendValue(0, "exported");
             Path export = directory.resolve("export");
             long lastIndex = TestGroup.getResult(group.getLog(1).exportSnapshot(export));
-            group.append(0, "lost");
-            group.stop(0, 1, 2);
+            group.appendValue(0, "lost");
+            group.stopNodes(0, 1, 2);
             for (int node = 0; node < 3; node++) {
                 group.eraseDisk(node);
                 RaftLog.restoreGroup(
                         group.getOptions(node), 1000, lastIndex, target -> DurableFiles.linkTree(export, target));
             }
 
-            group.start(0, 1, 2);
+            group.startNodes(0, 1, 2);
             group.awaitReady(0, 1, 2);
-            assertThat(group.append(2, "new").index()).isGreaterThan(lastIndex);
-            group.stop(1);
+            assertThat(group.appendValue(2, "new").index()).isGreaterThan(lastIndex);
+            group.stopNodes(1);
             group.eraseDisk(1);
-            group.start(1);
+            group.startNodes(1);
 
             for (int node = 0; node < 3; node++) {
-                assertThat(group.read(node)).containsExactly("exported", "new");
+                assertThat(group.readValues(node)).containsExactly("exported", "new");
             }
         }
     }
@@ -76,17 +76,17 @@ class SnapshotTest {
             var permission = new CompletableFuture<Void>();
             group.getStateMachine(0).delaySnapshotsUntil(permission);
             try {
-                List.of("a", "b", "c", "d", "e").forEach(value -> group.append(0, value));
+                List.of("a", "b", "c", "d", "e").forEach(value -> group.appendValue(0, value));
                 assertThat(group.getStateMachine(0).getCaptureCount()).isEqualTo(1);
             } finally {
                 permission.complete(null);
             }
-            group.stop(0);
+            group.stopNodes(0);
 
-            group.start(0);
+            group.startNodes(0);
 
             assertThat(group.getStateMachine(0).getRestoreCount()).isEqualTo(1);
-            assertThat(group.read(0)).containsExactly("a", "b", "c", "d", "e");
+            assertThat(group.readValues(0)).containsExactly("a", "b", "c", "d", "e");
         }
     }
 
@@ -94,26 +94,26 @@ class SnapshotTest {
     void refusesToStartOnCorruptOrMissingSnapshot() throws IOException {
         try (var group = new TestGroup(directory, 1, 4).createAndStart()) {
             appendUntilCompacted(group, 1);
-            group.stop(0);
+            group.stopNodes(0);
 
             Path values = findFile(group, 0, "values").orElseThrow();
             replaceText(values, "value 1", "value 9");
-            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("does not match its checksum");
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("does not match its checksum");
 
             DurableFiles.deleteTree(values.getParent().getParent().getParent());
-            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("snapshotIndex=-1");
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("snapshotIndex=-1");
         }
     }
 
     @Test
     void refusesToStartOnCorruptLogEntry() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
-            group.append(0, "cancel E1");
-            group.stop(0);
+            group.appendValue(0, "cancel E1");
+            group.stopNodes(0);
 
             replaceText(findFile(group, 0, "log_inprogress_0").orElseThrow(), "cancel E1", "cancel E2");
 
-            assertThatThrownBy(() -> group.start(0)).hasMessageContaining("checksum");
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("checksum");
         }
     }
 
@@ -123,7 +123,7 @@ class SnapshotTest {
             group.getStateMachine(0)
                     .delaySnapshotsUntil(CompletableFuture.failedFuture(new IOException("No space left")));
 
-            group.append(0, "a");
+            group.appendValue(0, "a");
 
             awaitCondition().until(() -> group.getFatalError(0) != null);
             assertThat(group.getFatalError(0)).hasMessageContaining("No space left");
@@ -136,7 +136,7 @@ class SnapshotTest {
         List<String> values = new ArrayList<>();
         awaitCondition().ignoreException(UncheckedIOException.class).until(() -> {
             values.add("value " + values.size());
-            group.append(0, values.getLast() + PADDING);
+            group.appendValue(0, values.getLast() + PADDING);
             for (int node = 0; node < nodeCount; node++) {
                 if (findFile(group, node, "log_0-").isPresent()
                         || findFile(group, node, "log_inprogress_0").isPresent()) {

@@ -24,7 +24,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class TestCertificates {
     private TestCertificates() {}
 
-    static LogOptions.TlsFiles create(Path directory) throws IOException {
+    static LogOptions.TlsFiles createTlsFiles(Path directory) throws IOException {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(256);

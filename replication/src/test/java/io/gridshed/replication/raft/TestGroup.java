@@ -44,7 +44,7 @@ final class TestGroup implements AutoCloseable {
 
     TestGroup(Path root, int voterCount, long snapshotEntryCount) throws IOException {
         this.root = root;
-        tlsFiles = TestCertificates.create(root.resolve("tls"));
+        tlsFiles = TestCertificates.createTlsFiles(root.resolve("tls"));
         tuning = new LogOptions.Tuning(
                 LogOptions.Tuning.CONTROL.electionTimeout(),
                 TIMEOUT,
@@ -72,7 +72,7 @@ final class TestGroup implements AutoCloseable {
     TestGroup createAndStart() {
         int[] nodes = IntStream.range(0, peers.size()).toArray();
         IntStream.of(nodes).forEach(node -> RaftLog.createGroup(getOptions(node)));
-        start(nodes);
+        startNodes(nodes);
         awaitReady(nodes);
         return this;
     }
@@ -109,10 +109,10 @@ final class TestGroup implements AutoCloseable {
         return root.resolve("n" + node);
     }
 
-    void start(int... nodes) {
+    void startNodes(int... nodes) {
         for (int node : nodes) {
             stateMachines.put(node, new ListStateMachine());
-            logs.put(node, RaftLog.start(getOptions(node), getStateMachine(node)));
+            logs.put(node, RaftLog.startLog(getOptions(node), getStateMachine(node)));
         }
     }
 
@@ -120,7 +120,7 @@ final class TestGroup implements AutoCloseable {
         IntStream.of(nodes).forEach(node -> getResult(getLog(node).awaitReady()));
     }
 
-    void stop(int... nodes) {
+    void stopNodes(int... nodes) {
         try (var executor =
                 Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
             IntStream.of(nodes).mapToObj(logs::remove).forEach(log -> executor.execute(log::close));
@@ -147,12 +147,12 @@ final class TestGroup implements AutoCloseable {
         return awaitCondition().until(findLeader, Objects::nonNull);
     }
 
-    AppliedEntry append(int node, String value) {
-        return getResult(getLog(node).append(value.getBytes(UTF_8)));
+    AppliedEntry appendValue(int node, String value) {
+        return getResult(getLog(node).appendEntry(value.getBytes(UTF_8)));
     }
 
     /** Returns the node's state after a read barrier, which it repeats while the log is unavailable. */
-    List<String> read(int node) {
+    List<String> readValues(int node) {
         awaitCondition()
                 .ignoreExceptionsMatching(error -> error.getCause() instanceof LogUnavailableException)
                 .until(() -> getResult(getLog(node).readBarrier()) >= 0);
@@ -178,7 +178,7 @@ final class TestGroup implements AutoCloseable {
 
     @Override
     public void close() {
-        stop(logs.keySet().stream().mapToInt(Integer::intValue).toArray());
+        stopNodes(logs.keySet().stream().mapToInt(Integer::intValue).toArray());
     }
 
     /** Searches below the ephemeral range, where no outbound connection takes a port while its node is stopped. */

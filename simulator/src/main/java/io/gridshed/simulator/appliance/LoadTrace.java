@@ -42,7 +42,7 @@ public final class LoadTrace {
         var readingsByDevice = new TreeMap<String, Long2DoubleSortedMap>();
         long firstSecond = Long.MAX_VALUE;
         long endSecond = Long.MIN_VALUE;
-        try (var reader = CsvReader.open(file, ReadingColumns.NAMES)) {
+        try (var reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
             var columns = new ReadingColumns(reader, null);
             while (reader.nextRow()) {
                 if (columns.isMissing()) {

@@ -39,7 +39,7 @@ final class CenterProgram implements NodeProgram {
         CenterSettings settings = CenterSettings.DEFAULT;
         stateMachine = new CenterStateMachine(new ResultVersionChains(), process);
         log = group.startReplica(process, stateMachine);
-        replica = CenterReplica.create(stateMachine, log, process.getHost(), SimulatedCluster.REGIONS);
+        replica = CenterReplica.createReplica(stateMachine, log, process.getHost(), SimulatedCluster.REGIONS);
         var links = new RegionLinks(
                 SimulatedCluster.REGIONS,
                 region -> new SimulatedSiteCaller(
@@ -49,14 +49,14 @@ final class CenterProgram implements NodeProgram {
         events = new EventService(cluster.getConfig(), settings, replica, links);
         exemptions = new ExemptionService(settings, replica);
         devices = new DeviceService(cluster.getConfig(), new ClusterSecrets(root), settings, replica, links);
-        process.startThread(() -> Reconciler.start(replica, links, settings.rebalanceInterval()));
+        process.startThread(() -> Reconciler.startReconciler(replica, links, settings.rebalanceInterval()));
     }
 
     /** Imports a device that the directory knows into its last region. Call this on a simulated thread. */
     void enrollAgain(String deviceId) {
-        DeviceDirectory directory = replica.read(CenterState::getDirectory);
+        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
         int index = directory.findDeviceIndex(deviceId);
-        replica.append(CenterEntry.newBuilder()
+        replica.appendEntry(CenterEntry.newBuilder()
                 .setImportDevices(DeviceBatch.newBuilder()
                         .setRegion(directory.getRegion(index))
                         .addDevices(directory.getRecord(index))));

@@ -31,7 +31,7 @@ record ConvergenceChecker(
             return Optional.of("request_ids=" + operator.getOpenRequestIds() + " have no final outcome");
         }
         return findFirst(cluster.listServers(), this::findServerWork)
-                .or(() -> cluster.getCenter().getFirst().getProgram().replica.read(this::findCenterWork))
+                .or(() -> cluster.getCenter().getFirst().getProgram().replica.readState(this::findCenterWork))
                 .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
                 .or(() -> findFirst(homes, this::findDeviceWork));
     }
@@ -77,7 +77,7 @@ record ConvergenceChecker(
                 .getFirst()
                 .getProgram()
                 .replica
-                .read(center -> center.getCells().getCell(region).getLocalActionSequence());
+                .readState(center -> center.getCells().getCell(region).getLocalActionSequence());
         return describeUnless(nodes.stream().allMatch(node -> node.control.isClockValid()), "has an invalid clock")
                 .or(() -> describeUnless(mergedSequence == state.getLastAuditSequence(), "has unmerged local actions"))
                 .or(() -> describeUnless(

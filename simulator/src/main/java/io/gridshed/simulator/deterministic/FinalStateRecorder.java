@@ -112,7 +112,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         DeviceRegistry registry = node.state.getRegistry();
         return new StoredReadings(
                 registry,
-                node.readings.stateMachine.read(
+                node.readings.stateMachine.readBlock(
                         new ReadingQuery(Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)));
     }
 

@@ -34,7 +34,7 @@ final class MemoryReadingStore implements ReadingStore {
     }
 
     @Override
-    public void add(LoggedBatch batch) {
+    public void addBatch(LoggedBatch batch) {
         checkState(
                 !batch.isCorrection() && batch.limitWattHours().isEmpty(),
                 "The batch at logIndex=%s is not a plausible upload",
@@ -43,7 +43,7 @@ final class MemoryReadingStore implements ReadingStore {
     }
 
     @Override
-    public void read(ReadingBlock block) {
+    public void fillBlock(ReadingBlock block) {
         ReadingQuery query = block.getQuery();
         var cursor = new ReadingCursor();
         for (LoggedBatch batch : batches) {

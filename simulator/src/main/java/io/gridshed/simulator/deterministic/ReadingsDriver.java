@@ -69,7 +69,7 @@ final class ReadingsDriver {
                     () -> Lists.transform(cluster.getCellPrograms(region), program -> program.readings.endpoint));
             Function<ForwardedReadings, ForwardingReply> destination = request -> {
                 observer.countCase(Coverage.READINGS_FORWARDED);
-                return caller.callAsync(
+                return caller.callSiteAsync(
                                 FORWARDING_TIMEOUT,
                                 FORWARDING_HEDGE_DELAY,
                                 channel -> ReadingForwardingServiceGrpc.newBlockingStub(channel)
@@ -90,7 +90,7 @@ final class ReadingsDriver {
     /** The simulation publishes no results, so the readings log has no entries for this state machine. */
     private static final class NoResults implements StateMachine {
         @Override
-        public byte[] apply(long index, byte[] entry) {
+        public byte[] applyEntry(long index, byte[] entry) {
             throw new IllegalStateException("The readings log has a results entry at index=" + index);
         }
 

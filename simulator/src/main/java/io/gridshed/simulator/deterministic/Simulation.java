@@ -146,10 +146,11 @@ public final class Simulation {
             CenterProgram center =
                     context.random().chooseItem(cluster.getCenter()).getProgram();
             String deviceId = batch.getDevices(0).getDeviceId();
-            if (center.replica.read(state -> state.getDirectory().findDeviceIndex(deviceId))
+            if (center.replica.readState(state -> state.getDirectory().findDeviceIndex(deviceId))
                     == DeviceIdTable.NOT_FOUND) {
                 center.getProcess().scheduleTask(0, () -> {
-                    var _ = center.replica.appendAsync(CenterEntry.newBuilder().setImportDevices(batch));
+                    var _ = center.replica.appendEntryAsync(
+                            CenterEntry.newBuilder().setImportDevices(batch));
                 });
                 enrollDevices(batch);
             }

@@ -12,7 +12,7 @@ import java.util.Map;
 public final class SimulationSummary {
     /** The occurrences of something, and the number of seeds that had any. */
     private record Tally(long totalCount, long seedCount) {
-        Tally add(Tally other) {
+        Tally addTally(Tally other) {
             return new Tally(totalCount + other.totalCount, seedCount + other.seedCount);
         }
     }
@@ -56,6 +56,6 @@ public final class SimulationSummary {
     }
 
     private void addCount(String name, long count) {
-        tallies.merge(name.toLowerCase(Locale.ROOT), new Tally(count, Long.signum(count)), Tally::add);
+        tallies.merge(name.toLowerCase(Locale.ROOT), new Tally(count, Long.signum(count)), Tally::addTally);
     }
 }

@@ -35,7 +35,7 @@ public final class FaultyCluster implements AutoCloseable {
         this.config = config;
         this.network = network;
         processes = new NodeProcesses(directory, config.nodes().size());
-        clocks = new ServerClocks(directory.resolve("clocks"));
+        clocks = new ServerClocks(directory.resolvePath("clocks"));
     }
 
     public ClusterConfig getConfig() {
@@ -152,7 +152,7 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     private Path getSavedDisk(String nodeId) {
-        return directory.resolve("old-disks").resolve(nodeId);
+        return directory.resolvePath("old-disks").resolve(nodeId);
     }
 
     private void sendSignal(String signal, Collection<String> nodeIds) throws IOException, InterruptedException {

@@ -37,7 +37,7 @@ final class ProxiedConnection {
         this.closeListener = closeListener;
     }
 
-    void start(InetSocketAddress serverAddress, ServerLink toServer, ServerLink toClient) {
+    void connectToServer(InetSocketAddress serverAddress, ServerLink toServer, ServerLink toClient) {
         startTask(() -> {
             toServer.waitUntilOpen();
             server.connect(serverAddress);

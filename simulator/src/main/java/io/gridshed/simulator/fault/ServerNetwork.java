@@ -43,7 +43,7 @@ public final class ServerNetwork implements AutoCloseable {
         this.hostsDirectory = hostsDirectory;
     }
 
-    /** Returns {@code config} with a host name per node, as {@link #start} requires. */
+    /** Returns {@code config} with a host name per node, as {@link #startNetwork} requires. */
     public static ClusterConfig assignHostNames(ClusterConfig config) {
         return config.withNodes(config.nodes().stream()
                 .map(node -> new NodeConfig(
@@ -58,7 +58,7 @@ public final class ServerNetwork implements AutoCloseable {
     }
 
     /** Starts the proxies. {@code roundTripBySites} gives the round-trip time between two sites, or within one. */
-    public static ServerNetwork start(
+    public static ServerNetwork startNetwork(
             ClusterConfig config, Path hostsDirectory, BiFunction<String, String, Duration> roundTripBySites)
             throws IOException {
         var network = new ServerNetwork(Files.createDirectories(hostsDirectory));
@@ -149,7 +149,7 @@ public final class ServerNetwork implements AutoCloseable {
                 while (true) {
                     var connection = new ProxiedConnection(listener.accept(), nodeIdsByConnection::remove);
                     nodeIdsByConnection.put(connection, Set.of(source.id(), destination.id()));
-                    connection.start(
+                    connection.connectToServer(
                             serverAddress,
                             getLink(source.id(), destination.id()),
                             getLink(destination.id(), source.id()));

@@ -85,7 +85,8 @@ public final class HistoryReader {
     }
 
     public <T> void forEachRow(HistoryTable<T> table, Path file, Consumer<T> consumer) {
-        try (CsvReader reader = CsvReader.open(HistoryStreams.openFile(file), file.toString(), table.getColumns())) {
+        try (CsvReader reader =
+                CsvReader.openReader(HistoryStreams.openFile(file), file.toString(), table.getColumns())) {
             Supplier<T> parser = table.createParser(table.bindColumns(reader));
             while (reader.nextRow()) {
                 consumer.accept(parser.get());

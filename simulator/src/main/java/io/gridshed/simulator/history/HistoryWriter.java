@@ -28,7 +28,7 @@ public final class HistoryWriter implements Closeable {
     }
 
     /** Opens the writer of the process that runs the timeline. */
-    public static HistoryWriter create(Path directory) throws IOException {
+    public static HistoryWriter createWriter(Path directory) throws IOException {
         return new HistoryWriter(Files.createDirectories(directory), "", false);
     }
 

@@ -48,7 +48,7 @@ public final class ExistingDeployment implements Deployment {
     @Override
     public List<String> recoverCluster() throws IOException {
         for (String site : config.getSiteNames()) {
-            try (var client = OperatorClient.connect(directory, site)) {
+            try (var client = OperatorClient.connectToSite(directory, site)) {
                 if (!Polling.waitUntil(RECOVERY_TIMEOUT, client::isReady)) {
                     throw new IOException(
                             "No node of " + site + " is ready after " + RECOVERY_TIMEOUT.toSeconds() + " s");

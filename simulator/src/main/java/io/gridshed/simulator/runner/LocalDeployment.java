@@ -36,7 +36,7 @@ public final class LocalDeployment implements Deployment {
     }
 
     /** Creates the cluster in {@code directory} on free ports, and returns when every node is ready. */
-    public static LocalDeployment start(
+    public static LocalDeployment startDeployment(
             Scenario scenario, ClusterDirectory directory, Consumer<String> progressListener) throws IOException {
         var layout = new ClusterLayout(
                 scenario.getRegions(),
@@ -52,8 +52,10 @@ public final class LocalDeployment implements Deployment {
         }
         ClusterInitializer.initializeCluster(directory, config);
         ServerNetwork network = isProxied
-                ? ServerNetwork.start(
-                        config, directory.resolve("hosts"), (from, to) -> getRoundTrip(scenario.network(), from, to))
+                ? ServerNetwork.startNetwork(
+                        config,
+                        directory.resolvePath("hosts"),
+                        (from, to) -> getRoundTrip(scenario.network(), from, to))
                 : null;
         var deployment = new LocalDeployment(directory, new FaultyCluster(directory, config, network));
         try {

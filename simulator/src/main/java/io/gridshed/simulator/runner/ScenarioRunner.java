@@ -64,7 +64,7 @@ public final class ScenarioRunner {
             }
         }
         Mappers.YAML.writeValue(outputDirectory.resolve("scenario.yaml").toFile(), resolved.document());
-        return ClusterDirectory.at(outputDirectory.resolve("cluster"));
+        return ClusterDirectory.locateCluster(outputDirectory.resolve("cluster"));
     }
 
     /** @param startTime the timeline's time 0; null to start as soon as the fleet is ready */
@@ -72,7 +72,7 @@ public final class ScenarioRunner {
             throws IOException, InterruptedException {
         boolean isOperator = shard.index() == 0;
         try (HistoryWriter history = isOperator
-                        ? HistoryWriter.create(outputDirectory)
+                        ? HistoryWriter.createWriter(outputDirectory)
                         : HistoryWriter.createForShard(outputDirectory, shard.index());
                 Fleet fleet = startFleet(isOperator, history)) {
             waitUntilReady(fleet);
@@ -95,9 +95,9 @@ public final class ScenarioRunner {
     /** Starts this shard's devices, with credentials from the operator API. */
     public Fleet startFleet(boolean shouldEnroll, HistoryWriter history) throws IOException {
         ClusterDirectory directory = deployment.getDirectory();
-        Path workDirectory = Files.createDirectories(directory.resolve("fleet"));
+        Path workDirectory = Files.createDirectories(directory.resolvePath("fleet"));
         Path credentialsFile;
-        try (var center = OperatorClient.connect(directory, ClusterConfig.CENTER)) {
+        try (var center = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
             if (shouldEnroll) {
                 credentialsFile =
                         Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
@@ -131,7 +131,7 @@ public final class ScenarioRunner {
         String lastDeviceId = Population.formatDeviceId(scenario.deviceCount() - 1);
         boolean isEnrolled = Polling.waitUntil(ENROLLMENT_TIMEOUT, () -> {
             try {
-                center.send(ApiRequest.of("GET", "/v1/devices/{}", lastDeviceId), JsonNode.class);
+                center.sendRequest(ApiRequest.createRequest("GET", "/v1/devices/{}", lastDeviceId), JsonNode.class);
                 return true;
             } catch (ProblemException _) {
                 return false;

@@ -48,7 +48,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         this.log = log;
         this.serverSteps = serverSteps;
         clientsBySite = directory.readConfig().getSiteNames().stream()
-                .collect(Collectors.toMap(site -> site, site -> OperatorClient.connect(directory, site)));
+                .collect(Collectors.toMap(site -> site, site -> OperatorClient.connectToSite(directory, site)));
         center = Objects.requireNonNull(clientsBySite.get(ClusterConfig.CENTER));
         sender = new RequestSender(clientsBySite, history, fleet, log);
         results = new ResultRecorder(center, history, log);

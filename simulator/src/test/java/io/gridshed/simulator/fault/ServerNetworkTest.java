@@ -35,7 +35,7 @@ class ServerNetworkTest {
     void connectCenterToRegion(@TempDir Path directory) throws IOException {
         ClusterConfig config = ServerNetwork.assignHostNames(
                 new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
-        network = ServerNetwork.start(config, directory, (_, _) -> Duration.ofMillis(2));
+        network = ServerNetwork.startNetwork(config, directory, (_, _) -> Duration.ofMillis(2));
         assertThat(directory.resolve("center-1")).content().contains("127.1.0.1 north-1.gridshed.test");
         int port = config.getNode("north-1").getPort(NodePort.RPC);
         try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

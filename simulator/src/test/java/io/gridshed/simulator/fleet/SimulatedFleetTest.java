@@ -182,7 +182,7 @@ class SimulatedFleetTest {
                 new TelemetrySettings(300, 2),
                 FleetFixtures.parseYaml(networkYaml, NetworkSettings.class));
         node = new TestNode(population);
-        history = HistoryWriter.create(directory);
+        history = HistoryWriter.createWriter(directory);
         Path credentialsFile = node.writeCredentials(directory.resolve("credentials.csv"));
         fleet = SimulatedFleet.start(
                 new FleetOptions(population, Shard.WHOLE_FLEET, credentialsFile, null, history, 2));

@@ -25,7 +25,7 @@ class HistoryFilesTest {
     @Test
     void writesTheDocumentedDeviceLogColumns() throws IOException {
         writeLog(
-                HistoryWriter.create(directory),
+                HistoryWriter.createWriter(directory),
                 List.of(
                         new DeviceLogRow(10, "d1", DeviceLogKind.TRANSMITTED, COMMAND, 5),
                         new DeviceLogRow(11, "d1", DeviceLogKind.LINK_DOWN, null, 0)));
@@ -56,7 +56,9 @@ class HistoryFilesTest {
 
     @Test
     void refusesATruncatedLog() throws IOException {
-        writeLog(HistoryWriter.create(directory), List.of(new DeviceLogRow(1, "d1", DeviceLogKind.REBOOTED, null, 0)));
+        writeLog(
+                HistoryWriter.createWriter(directory),
+                List.of(new DeviceLogRow(1, "d1", DeviceLogKind.REBOOTED, null, 0)));
         Path file = directory.resolve("device-log-0.csv.gz");
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 12));
 
@@ -67,9 +69,9 @@ class HistoryFilesTest {
 
     @Test
     void neverOverwritesAFile() throws IOException {
-        writeLog(HistoryWriter.create(directory), List.of());
+        writeLog(HistoryWriter.createWriter(directory), List.of());
 
-        assertThatThrownBy(() -> writeLog(HistoryWriter.create(directory), List.of()))
+        assertThatThrownBy(() -> writeLog(HistoryWriter.createWriter(directory), List.of()))
                 .isInstanceOf(FileAlreadyExistsException.class);
     }
 

@@ -52,7 +52,7 @@ class ReportBuilderTest {
 
     @BeforeEach
     void startHistory() throws IOException {
-        history = HistoryWriter.create(directory);
+        history = HistoryWriter.createWriter(directory);
         log = history.createTable(HistoryTables.DEVICE_LOG, 0);
         history.appendRecord(HistoryFile.RUN, new RunRecord(1, "test", 1, 200, toMicros(0), 400, 60));
         try (var devices = history.createDeviceTable()) {

@@ -125,7 +125,7 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
             }
             participants.add(
                     new Participant("", index, "", "", type.getExternalName(), stratum, isTreated, "", List.of()));
-            readings.add(meterAppliance(appliance).build(index));
+            readings.add(meterAppliance(appliance).buildReadings(index));
             trueShedWh += appliance.getBaselineEnergyWattHours() - appliance.getEnergyWattHours();
         }
 

@@ -61,7 +61,7 @@ final class UploadBatcher {
         if (openBatch.isEmpty()) {
             openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
         }
-        openBatch.add(deviceIndex, encoded, 0, encoded.length);
+        openBatch.addChunk(deviceIndex, encoded, 0, encoded.length);
         openUploads.addLast(upload);
         pendingCount++;
     }
@@ -107,7 +107,7 @@ final class UploadBatcher {
     }
 
     private void submitOpenBatch() {
-        submittedBatches.addLast(new SubmittedBatch(sink.submit(openBatch, priority), openUploads));
+        submittedBatches.addLast(new SubmittedBatch(sink.submitBatch(openBatch, priority), openUploads));
         openBatch = new ReadingBatch();
         openUploads = new ArrayDeque<>();
     }

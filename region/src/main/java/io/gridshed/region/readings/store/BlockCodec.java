@@ -26,17 +26,17 @@ final class BlockCodec {
     private ByteWriter output = new ByteWriter(4096);
     private StoredReading previous = new StoredReading();
 
-    /** Returns the encoding of the readings since the last {@link #clear}. */
+    /** Returns the encoding of the readings since the last {@link #startBlock}. */
     ByteWriter getOutput() {
         return output;
     }
 
-    void clear() {
+    void startBlock() {
         output.clear();
         previous = new StoredReading();
     }
 
-    void encode(StoredReading reading) {
+    void encodeReading(StoredReading reading) {
         if (output.getArray().length - output.getLength() < MAX_READING_BYTES) {
             output = new ByteWriter(2 * output.getArray().length).writeBytes(output.getArray(), 0, output.getLength());
         }
@@ -87,18 +87,18 @@ final class BlockCodec {
 
         Decoder(byte[] block) {
             input.reset(block);
-            advance();
+            decodeNextReading();
         }
 
         /** Passes the remaining readings of devices below {@code endDeviceIndex} to {@code consumer}. */
         void decodeUntil(int endDeviceIndex, Consumer<StoredReading> consumer) {
             while (hasReading && reading.deviceIndex < endDeviceIndex) {
                 consumer.accept(reading);
-                advance();
+                decodeNextReading();
             }
         }
 
-        private void advance() {
+        private void decodeNextReading() {
             hasReading = input.getRemaining() > 0;
             if (!hasReading) {
                 return;

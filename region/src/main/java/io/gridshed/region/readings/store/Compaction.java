@@ -44,7 +44,7 @@ final class Compaction {
         int blockCount = inputs.stream().mapToInt(Segment::getBlockCount).max().orElseThrow();
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
                 var writer = new SegmentWriter(directory, scope, grid, compressor)) {
-            Consumer<StoredReading> consumer = writer::add;
+            Consumer<StoredReading> consumer = writer::addReading;
             var decoders = new BlockCodec.Decoder[inputs.size()];
             for (int block = 0; block < blockCount; block++) {
                 if (Thread.currentThread().isInterrupted()) {
@@ -59,7 +59,7 @@ final class Compaction {
                     }
                 }
             }
-            return writer.finish();
+            return writer.finishSegment();
         }
     }
 }

@@ -44,7 +44,7 @@ final class Memtable {
         return sizeBytes;
     }
 
-    void add(LoggedBatch batch) {
+    void addBatch(LoggedBatch batch) {
         lock.writeLock().lock();
         try {
             int previousFieldCount = chunks.size();
@@ -66,7 +66,7 @@ final class Memtable {
     }
 
     /** Passes the readings in a range of devices and intervals to {@code consumer}, by device and then in log order. */
-    void scan(
+    void scanReadings(
             int firstDeviceIndex,
             int endDeviceIndex,
             long firstInterval,
@@ -99,10 +99,10 @@ final class Memtable {
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
                 Closer closer = Closer.create()) {
             var router = new PartitionRouter(directory, compressor, closer);
-            scan(0, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
+            scanReadings(0, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
             List<Segment> segments = new ArrayList<>();
             for (SegmentWriter writer : router.writers.values()) {
-                segments.add(writer.finish());
+                segments.add(writer.finishSegment());
             }
             return segments;
         }
@@ -159,7 +159,7 @@ final class Memtable {
                 writer = getWriter(grid.getPartition(reading.interval));
                 current = writer;
             }
-            writer.add(reading);
+            writer.addReading(reading);
         }
 
         private SegmentWriter getWriter(long partition) {

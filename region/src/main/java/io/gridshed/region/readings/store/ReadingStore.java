@@ -8,15 +8,15 @@ import java.util.Set;
 
 /**
  * The storage engine behind the readings state machine. It needs no durability of its own: it starts empty, and the
- * log restores a snapshot and replays what follows. Any thread may call {@link #read}; only the apply thread calls the
+ * log restores a snapshot and replays what follows. Any thread may call {@link #fillBlock}; only the apply thread calls the
  * other methods.
  */
 public interface ReadingStore extends AutoCloseable {
     /** Stores {@code batch}, whose index exceeds all earlier ones. Blocks while the disk is behind. */
-    void add(LoggedBatch batch);
+    void addBatch(LoggedBatch batch);
 
     /** Adds the readings that match the query of {@code block} to it, in log order for each device and interval. */
-    void read(ReadingBlock block);
+    void fillBlock(ReadingBlock block);
 
     /** Deletes the readings of {@code partitions}, possibly later. */
     void deletePartitions(Set<Long> partitions);

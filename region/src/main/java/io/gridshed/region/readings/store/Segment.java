@@ -91,7 +91,7 @@ final class Segment implements AutoCloseable {
     }
 
     /** Passes the readings of a device range to {@code consumer}, with some of the devices just below it. */
-    void scan(int firstDeviceIndex, int endDeviceIndex, Consumer<StoredReading> consumer) {
+    void scanReadings(int firstDeviceIndex, int endDeviceIndex, Consumer<StoredReading> consumer) {
         int endBlock = Math.min(blockCount, Math.ceilDiv(endDeviceIndex, DEVICES_PER_BLOCK));
         for (int block = firstDeviceIndex / DEVICES_PER_BLOCK; block < endBlock; block++) {
             openBlock(block).decodeUntil(endDeviceIndex, consumer);

@@ -86,8 +86,8 @@ public final class SegmentStore implements ReadingStore {
     }
 
     @Override
-    public void add(LoggedBatch batch) {
-        activeMemtable.add(batch);
+    public void addBatch(LoggedBatch batch) {
+        activeMemtable.addBatch(batch);
         if (activeMemtable.getSizeBytes() >= memtableBytes) {
             startFlush();
             while (pendingFlushes.size() > MAX_PENDING_FLUSH_COUNT) {
@@ -97,7 +97,7 @@ public final class SegmentStore implements ReadingStore {
     }
 
     @Override
-    public void read(ReadingBlock block) {
+    public void fillBlock(ReadingBlock block) {
         ReadingQuery query = block.getQuery();
         long firstInterval = grid.getInterval(query.startMillis());
         long endInterval = firstInterval + block.getIntervalCount();
@@ -109,12 +109,13 @@ public final class SegmentStore implements ReadingStore {
             for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
-                        segment.scan(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
+                        segment.scanReadings(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
                     }
                 }
             }
             for (Memtable memtable : current.memtables()) {
-                memtable.scan(query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
+                memtable.scanReadings(
+                        query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
             }
         } finally {
             segmentLock.readLock().unlock();
@@ -228,10 +229,10 @@ public final class SegmentStore implements ReadingStore {
                     ImmutableList.copyOf(Iterables.concat(view.memtables(), List.of(activeMemtable))));
         }
         pendingFlushes.removeIf(flush -> flush.state() == Future.State.SUCCESS);
-        pendingFlushes.add(submitTask(flushThread, () -> flush(full)));
+        pendingFlushes.add(submitTask(flushThread, () -> flushMemtable(full)));
     }
 
-    private void flush(Memtable memtable) throws IOException {
+    private void flushMemtable(Memtable memtable) throws IOException {
         List<Segment> segments = memtable.writeSegments(directory);
         activePartitions =
                 segments.stream().map(segment -> segment.getScope().partition()).collect(Collectors.toSet());

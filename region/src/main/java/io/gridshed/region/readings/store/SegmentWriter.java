@@ -61,17 +61,17 @@ final class SegmentWriter implements Closeable {
     }
 
     /** Adds a reading. Readings must be sorted by device, and those of one device by log order. */
-    void add(StoredReading reading) {
+    void addReading(StoredReading reading) {
         while (offsets.size() <= reading.deviceIndex / Segment.DEVICES_PER_BLOCK) {
             finishBlock();
         }
         if (reading.kind == StoredReading.KIND_CORRECTION || !isResent(reading)) {
-            codec.encode(reading);
+            codec.encodeReading(reading);
         }
     }
 
     /** Completes the file and opens it for reading. */
-    Segment finish() throws IOException {
+    Segment finishSegment() throws IOException {
         finishBlock();
         ByteBuffer footer = ByteBuffer.allocate(offsets.size() * Long.BYTES + Segment.TRAILER_BYTES);
         offsets.forEach(footer::putLong);
@@ -113,7 +113,7 @@ final class SegmentWriter implements Closeable {
                 throw new UncheckedIOException(e);
             }
             sizeBytes += length;
-            codec.clear();
+            codec.startBlock();
         }
         offsets.add(sizeBytes);
     }

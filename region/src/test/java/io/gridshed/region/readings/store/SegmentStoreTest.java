@@ -64,9 +64,9 @@ class SegmentStoreTest {
             StateMachine.Snapshot snapshot = null;
             for (long index = 1; index <= 300; index++) {
                 LoggedBatch batch = createRandomBatch(index, random, writes);
-                store.add(batch);
+                store.addBatch(batch);
                 if (index == 50) {
-                    replica.add(batch);
+                    replica.addBatch(batch);
                 } else if (index == 200) {
                     snapshot = store.captureSnapshot();
                 }
@@ -89,12 +89,12 @@ class SegmentStoreTest {
         try (SegmentStore store = openStore("store", 1)) {
             int[] wattHours = new Random(1).ints(72, 0, 100_000).toArray();
             byte[] packed = packBatch(createBatch(0, createChunk(0, wattHours)));
-            store.add(new LoggedBatch(1, false, packed, Map.of()));
+            store.addBatch(new LoggedBatch(1, false, packed, Map.of()));
             writeSnapshot(store, "first");
             long singleCopyBytes = store.getDiskBytes();
 
             for (int index = 2; index <= 40; index++) {
-                store.add(new LoggedBatch(index, false, packed, Map.of()));
+                store.addBatch(new LoggedBatch(index, false, packed, Map.of()));
             }
             writeSnapshot(store, "second");
 
@@ -106,9 +106,9 @@ class SegmentStoreTest {
     @Test
     void snapshotsShareUnchangedFiles() throws IOException {
         try (SegmentStore store = openStore("store", 1 << 20)) {
-            store.add(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
+            store.addBatch(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
             Path firstFile = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "first")));
-            store.add(new LoggedBatch(2, false, packBatch(createBatch(0, createChunk(100, 5))), Map.of()));
+            store.addBatch(new LoggedBatch(2, false, packBatch(createBatch(0, createChunk(100, 5))), Map.of()));
 
             Path secondFile = writeSnapshot(store, "second").resolve(firstFile.getFileName());
 
@@ -121,7 +121,7 @@ class SegmentStoreTest {
         Path file;
         Map<Key, Value> expected;
         try (SegmentStore store = openStore("store", 1 << 20)) {
-            store.add(new LoggedBatch(1, false, packBatch(createBatch(300, createChunk(0, 5, 6, 7))), Map.of()));
+            store.addBatch(new LoggedBatch(1, false, packBatch(createBatch(300, createChunk(0, 5, 6, 7))), Map.of()));
             file = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "snapshot")));
             expected = readStore(store, createFullQuery(1));
         }
@@ -143,7 +143,7 @@ class SegmentStoreTest {
     void failsSnapshotsAfterFailedFlush() throws IOException {
         try (SegmentStore store = openStore("store", 1)) {
             Files.delete(directory.resolve("store"));
-            store.add(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
+            store.addBatch(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5))), Map.of()));
             await().atMost(Duration.ofSeconds(60)).until(() -> !fatalErrors.isEmpty());
             Files.createDirectory(directory.resolve("store"));
 
@@ -178,7 +178,7 @@ class SegmentStoreTest {
                 writes.add(new Write(logIndex, new Key(device, interval), wattHours, seconds, isCorrection));
             }
             byte[] encoded = chunk.build().getEncoded();
-            batch.add(device, encoded, 0, encoded.length);
+            batch.addChunk(device, encoded, 0, encoded.length);
             if (!isCorrection) {
                 limits.put(device, LIMIT_WATT_HOURS);
             }
@@ -203,7 +203,7 @@ class SegmentStoreTest {
 
     private static Map<Key, Value> readStore(SegmentStore store, ReadingQuery query) {
         var block = new ReadingBlock(query, GRID.getIntervalSeconds());
-        store.read(block);
+        store.fillBlock(block);
         int firstInterval = (int) (GRID.getInterval(query.startMillis()) - GRID.getInterval(toMillis(0)));
         Map<Key, Value> values = new HashMap<>();
         for (int device = query.firstDeviceIndex(); device < query.endDeviceIndex(); device++) {

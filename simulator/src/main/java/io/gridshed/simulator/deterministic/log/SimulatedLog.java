@@ -84,7 +84,7 @@ public final class SimulatedLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<AppliedEntry> append(byte[] entry) {
+    public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
         return readiness.isDone() ? submitProposal(entry) : CompletableFuture.failedFuture(createUnavailable());
     }
@@ -152,7 +152,8 @@ public final class SimulatedLog implements ReplicatedLog {
         Map<String, ReplicaStatus> statuses = new TreeMap<>(Map.of(nodeId, describeReplica()));
         queryPeers(SimulatedLog::describeReplica, status -> statuses.put(status.getNodeId(), status));
         process.scheduleTask(STATUS_TIMEOUT_MICROS, () -> {
-            RestartRule.Decision decision = RestartRule.evaluate(nodeId, statuses, haveOldElectionsEnded, fenceTerm);
+            RestartRule.Decision decision =
+                    RestartRule.evaluateReplies(nodeId, statuses, haveOldElectionsEnded, fenceTerm);
             if (decision instanceof RestartRule.Fence fence) {
                 requestFence(fence);
             } else if (decision instanceof RestartRule.Bounds bounds) {
@@ -319,7 +320,7 @@ public final class SimulatedLog implements ReplicatedLog {
         LogEntry entry = disk.getEntry(index);
         Proposal proposal = entry.proposal();
         byte[] content = proposal == null ? null : proposal.content;
-        byte[] result = content == null ? NO_RESULT : stateMachine.apply(index, content);
+        byte[] result = content == null ? NO_RESULT : stateMachine.applyEntry(index, content);
         applied = TermIndex.valueOf(entry.term(), index);
         if (group.recordAppliedEntry(index, entry) && content != null) {
             group.reportCommit(content, new AppliedEntry(index, result));

@@ -25,7 +25,7 @@ public final class SimulatedSiteCaller implements SiteCaller {
     }
 
     @Override
-    public <R> CompletableFuture<R> callAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+    public <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         long timeoutMicros = TimeUnit.MICROSECONDS.convert(timeout);
         var call =
                 new Call<>(request, client.getTrueMicros() + timeoutMicros, TimeUnit.MICROSECONDS.convert(hedgeDelay));

@@ -29,7 +29,7 @@ public final class FleetCredentials {
             throws IOException {
         var credentials = new FleetCredentials(population.getDeviceCount());
         Map<String, NodeList> nodeLists = new HashMap<>();
-        try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
+        try (CsvReader reader = CsvReader.openReader(file, COLUMNS)) {
             CsvReader.Column deviceId = reader.getColumn("device_id");
             CsvReader.Column key = reader.getColumn("key");
             CsvReader.Column nodes = reader.getColumn("bootstrap_nodes");
