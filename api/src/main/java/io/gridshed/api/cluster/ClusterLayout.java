@@ -1,5 +1,6 @@
 package io.gridshed.api.cluster;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.api.config.ClusterConfig;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The shape of a cluster, from which its configuration follows. Nodes are named {@code SITE-1},
@@ -47,19 +49,25 @@ public record ClusterLayout(
     }
 
     /**
-     * Returns a configuration for real hosts, on which nodes listen on every interface. The counts of voters are ignored:
-     * each site gets a node per host, of which the last {@link #nonVotersPerRegion} of a region do not vote. A host that
-     * is named again gets the next range of ports.
+     * Returns a configuration for real hosts, on which nodes listen on every interface. The counts of nodes are ignored:
+     * each site gets a node per host. A host that is named again gets the next range of ports.
      */
-    public ClusterConfig createConfigOnHosts(Map<String, List<String>> hostsBySite, int basePort) {
+    public ClusterConfig createConfigOnHosts(
+            Map<String, List<String>> voterHostsBySite, Map<String, List<String>> nonVoterHostsBySite, int basePort) {
+        Preconditions.checkArgument(
+                voterHostsBySite.keySet().containsAll(nonVoterHostsBySite.keySet()),
+                "each of the sites %s has non-voters and so needs hosts for its voters",
+                nonVoterHostsBySite.keySet());
         List<NodeConfig> nodes = new ArrayList<>();
         Multiset<String> usedHosts = HashMultiset.create();
-        hostsBySite.forEach((site, hosts) -> {
-            int voterCount = hosts.size() - (site.equals(ClusterConfig.CENTER) ? 0 : nonVotersPerRegion);
+        voterHostsBySite.forEach((site, voterHosts) -> {
+            List<String> hosts = Stream.concat(
+                            voterHosts.stream(), nonVoterHostsBySite.getOrDefault(site, List.of()).stream())
+                    .toList();
             for (int number = 1; number <= hosts.size(); number++) {
                 String host = hosts.get(number - 1);
                 int port = basePort + usedHosts.add(host, 1) * NodePort.COUNT;
-                nodes.add(createNode(site, number, voterCount, host, WILDCARD_ADDRESS, port));
+                nodes.add(createNode(site, number, voterHosts.size(), host, WILDCARD_ADDRESS, port));
             }
         });
         return assembleConfig(nodes);

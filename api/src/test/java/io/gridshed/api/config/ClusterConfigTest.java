@@ -50,7 +50,8 @@ class ClusterConfigTest {
     @Test
     void givesARepeatedHostTheNextPorts() {
         ClusterConfig config = new ClusterLayout(List.of("north"), ZoneId.of("UTC"), 3, 3, 1, 300)
-                .createConfigOnHosts(Map.of("center", List.of("a"), "north", List.of("b", "b")), 7400);
+                .createConfigOnHosts(
+                        Map.of("center", List.of("a"), "north", List.of("b")), Map.of("north", List.of("b")), 7400);
 
         assertThat(config.getSiteNodes("north"))
                 .containsExactly(

@@ -80,7 +80,8 @@ public final class BenchCommand implements Callable<Integer> {
         long heapBytes;
         try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);
                 var meter = new ServerMeter(clusterDirectory)) {
-            new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress).recordHistory(runDirectory, null);
+            new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress)
+                    .recordHistory(runDirectory, () -> null);
             serverCpu = meter.getCpuSeries();
             heapBytes = meter.measureRegionHeapBytes();
         }

@@ -1,14 +1,21 @@
 package io.gridshed.cli.cluster;
 
 import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.simulator.runner.ScenarioSettings;
+import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "init", description = "Write a new cluster's configuration, secrets and empty logs.")
@@ -22,10 +29,23 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     private LayoutOptions layout;
 
+    @Option(
+            names = "--scenario",
+            paramLabel = "FILE",
+            description =
+                    "Take the reading interval and the settings from this scenario, for 'scenario run --data-dir'.")
+    private @Nullable Path scenarioFile;
+
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
-        ClusterInitializer.initializeCluster(directory, layout.createConfig());
+        ClusterConfig config = layout.createConfig();
+        if (scenarioFile != null) {
+            var overrides = new ScenarioFiles.Overrides(null, null, Map.of());
+            config = ScenarioSettings.applySettings(
+                    ScenarioFiles.readScenario(scenarioFile, overrides).scenario(), config);
+        }
+        ClusterInitializer.initializeCluster(directory, config);
         command.commandLine().getOut().println("Wrote " + directory.configFile());
         return ExitStatus.SUCCESS;
     }

@@ -1,5 +1,6 @@
 package io.gridshed.cli.cluster;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.gridshed.api.cluster.ClusterLayout;
@@ -72,8 +73,14 @@ final class LayoutOptions {
             names = "--hosts",
             paramLabel = "SITE=HOST,HOST,...",
             description =
-                    "Put a site's nodes on these hosts instead of this machine. Give it once for center and once per region; it replaces --regions and the counts of voters.")
+                    "Put a site's voters on these hosts instead of this machine. Give it once for center and once per region; it replaces --regions and the counts of voters.")
     private Map<String, String> hostListBySite = new LinkedHashMap<>();
+
+    @Option(
+            names = "--non-voter-hosts",
+            paramLabel = "REGION=HOST,HOST,...",
+            description = "With --hosts: add a node that only serves devices on each of these hosts.")
+    private Map<String, String> nonVoterHostListByRegion = new LinkedHashMap<>();
 
     ClusterConfig createConfig() throws IOException {
         List<String> regionNames = hostListBySite.isEmpty()
@@ -84,10 +91,14 @@ final class LayoutOptions {
         var layout = new ClusterLayout(
                 regionNames, timeZone, centerNodeCount, votersPerRegion, nonVotersPerRegion, readingIntervalSeconds);
         try {
-            if (!hostListBySite.isEmpty()) {
+            if (!hostListBySite.isEmpty() || !nonVoterHostListByRegion.isEmpty()) {
+                Preconditions.checkArgument(
+                        nonVotersPerRegion == 0, "with --hosts, name non-voters in --non-voter-hosts");
                 Splitter splitter = Splitter.on(',').trimResults().omitEmptyStrings();
                 return layout.createConfigOnHosts(
-                        Maps.transformValues(hostListBySite, splitter::splitToList), basePort);
+                        Maps.transformValues(hostListBySite, splitter::splitToList),
+                        Maps.transformValues(nonVoterHostListByRegion, splitter::splitToList),
+                        basePort);
             }
             return basePort == 0 ? layout.createConfigOnFreePorts() : layout.createConfig(basePort);
         } catch (IllegalArgumentException e) {

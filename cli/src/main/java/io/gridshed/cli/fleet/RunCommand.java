@@ -113,9 +113,10 @@ final class RunCommand implements Callable<Integer> {
     private Path fetchCredentials(Population population, ClusterDirectory directory) throws IOException {
         Path workDirectory = Files.createDirectories(directory.resolvePath("fleet"));
         try (var client = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
-            return shouldEnroll
-                    ? Enrollment.enrollFleet(population, client, workDirectory, this::printProgress)
-                    : Enrollment.exportCredentials(client, workDirectory);
+            if (shouldEnroll) {
+                Enrollment.enrollFleet(population, client, workDirectory, this::printProgress);
+            }
+            return Enrollment.exportCredentials(population, shard, client, workDirectory);
         } catch (ProblemException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -94,7 +94,7 @@ public final class DemoCommand implements Callable<Integer> {
         ClusterDirectory directory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
         try (var deployment = LocalDeployment.startDeployment(resolved.scenario(), directory, output::println)) {
             var runner = new ScenarioRunner(resolved.scenario(), deployment, Shard.WHOLE_FLEET, output::println);
-            runner.recordHistory(outputDirectory, /* startTime= */ null);
+            runner.recordHistory(outputDirectory, /* startTimeSupplier= */ () -> null);
             int exitStatus =
                     RunSummary.printSummary(RunResult.evaluateHistory(outputDirectory, output::println), output);
             if (isKept) {

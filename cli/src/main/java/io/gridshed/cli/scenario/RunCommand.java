@@ -14,8 +14,10 @@ import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,8 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--start-at",
             paramLabel = "ISO",
-            description = "The timeline's time 0, the same for all shards (default: when the fleet is ready).")
+            description =
+                    "The timeline's time 0, the same for all shards (default: when the fleet is ready; a shard then reads it from standard input).")
     private @Nullable Instant startTime;
 
     @Override
@@ -84,7 +87,7 @@ final class RunCommand implements Callable<Integer> {
                 ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
             new ScenarioRunner(resolved.scenario(), deployment, shard, progress)
-                    .recordHistory(outputDirectory, startTime);
+                    .recordHistory(outputDirectory, this::getStartTime);
         }
         if (shard.count() > 1) {
             progress.accept(
@@ -96,9 +99,22 @@ final class RunCommand implements Callable<Integer> {
                 command.commandLine().getOut());
     }
 
+    private @Nullable Instant getStartTime() {
+        if (startTime != null || shard.count() == 1) {
+            return startTime;
+        }
+        command.commandLine().getErr().println("Ready. When all shards are, enter the same start time on each.");
+        String line = Objects.requireNonNullElse(IO.readln(), "").strip();
+        try {
+            return Instant.parse(line);
+        } catch (DateTimeParseException e) {
+            throw new InvalidInputException("The start time '" + line + "' is not like 2027-07-01T16:00:00Z", e);
+        }
+    }
+
     private void checkShard() {
-        if (shard.count() > 1 && (dataDirectory == null || startTime == null)) {
-            throw new InvalidInputException("--shard needs --data-dir and --start-at");
+        if (shard.count() > 1 && dataDirectory == null) {
+            throw new InvalidInputException("--shard needs --data-dir");
         }
     }
 }

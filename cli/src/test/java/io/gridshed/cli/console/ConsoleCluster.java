@@ -90,7 +90,9 @@ final class ConsoleCluster implements Closeable {
 
     /** Enrolls and starts the fleet. Each of {@code miskeyedDeviceIds} gets the key of {@code keyOwnerId}. */
     void startFleet(List<String> miskeyedDeviceIds, String keyOwnerId) throws IOException {
-        Path credentials = Enrollment.enrollFleet(population, center, directory.resolvePath("fleet"), _ -> {});
+        Enrollment.enrollFleet(population, center, directory.resolvePath("fleet"), _ -> {});
+        Path credentials =
+                Enrollment.exportCredentials(population, Shard.WHOLE_FLEET, center, directory.resolvePath("fleet"));
         List<String> lines = Files.readAllLines(credentials);
         Map<String, String> keys = lines.stream()
                 .map(Splitter.on(',')::splitToList)

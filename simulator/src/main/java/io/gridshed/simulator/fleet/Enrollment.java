@@ -29,13 +29,12 @@ public final class Enrollment {
     private Enrollment() {}
 
     /**
-     * Imports the devices, registers their exemptions and opt-outs, and exports their credentials.
+     * Imports the devices, and registers their exemptions and opt-outs.
      *
-     * @param workDirectory receives the device file and the credentials file
+     * @param workDirectory receives the device file
      * @param progressListener receives one line of text at a time
-     * @return the credentials file, which only its owner can read
      */
-    public static Path enrollFleet(
+    public static void enrollFleet(
             Population population, OperatorClient client, Path workDirectory, Consumer<String> progressListener)
             throws IOException {
         Path deviceFile = Files.createDirectories(workDirectory).resolve("enrolled-devices.csv");
@@ -53,15 +52,22 @@ public final class Enrollment {
         }
         addExemptions(client, ExemptionKind.EXEMPTION, population.listDeviceIds(population::isExempt));
         addExemptions(client, ExemptionKind.OPT_OUT, population.listDeviceIds(population::isOptedOut));
-        progressListener.accept("Exporting device credentials");
-        return exportCredentials(client, workDirectory);
     }
 
-    /** Writes the credentials of all enrolled devices to a new file that only its owner can read, and returns it. */
-    public static Path exportCredentials(OperatorClient client, Path workDirectory) throws IOException {
+    /** Writes the credentials of a shard's devices to a new file that only its owner can read, and returns it. */
+    public static Path exportCredentials(Population population, Shard shard, OperatorClient client, Path workDirectory)
+            throws IOException {
+        List<List<String>> batches = shard.equals(Shard.WHOLE_FLEET)
+                ? List.of(List.of())
+                : Lists.partition(
+                        population.listDeviceIds(device -> shard.containsHome(population.getHome(device))),
+                        Checks.MAX_ID_COUNT);
         Path file = Files.createTempFile(workDirectory, "device-credentials-", ".csv");
         try (OutputStream output = Files.newOutputStream(file)) {
-            client.exportCredentials(List.of(), output);
+            // FleetCredentials ignores each further batch's header, like any row that names no device of the fleet.
+            for (List<String> deviceIds : batches) {
+                client.exportCredentials(deviceIds, output);
+            }
         }
         return file;
     }

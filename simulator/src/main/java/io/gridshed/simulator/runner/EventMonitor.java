@@ -8,6 +8,7 @@ import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RoundStatus;
 import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
@@ -33,6 +34,9 @@ final class EventMonitor implements AutoCloseable {
     private final OperatorClient center;
     private final Supplier<List<String>> eventIdSource;
     private final Fleet fleet;
+    /** Shards are equal samples of the fleet, so this factor extrapolates from one to all. */
+    private final int shardCount;
+
     private final HistoryWriter history;
     private final RunLog log;
     private final Map<String, Integer> printedRoundByEventId = new HashMap<>();
@@ -44,11 +48,13 @@ final class EventMonitor implements AutoCloseable {
             OperatorClient center,
             Supplier<List<String>> eventIdSource,
             Fleet fleet,
+            Shard shard,
             HistoryWriter history,
             RunLog log) {
         this.center = center;
         this.eventIdSource = eventIdSource;
         this.fleet = fleet;
+        shardCount = shard.count();
         this.history = history;
         this.log = log;
     }
@@ -100,7 +106,7 @@ final class EventMonitor implements AutoCloseable {
 
     private long countReceivedCommands() {
         return eventIdSource.get().stream()
-                .mapToLong(eventId -> fleet.getEventTruth(eventId).addedCount())
+                .mapToLong(eventId -> fleet.getEventTruth(eventId).addedCount() * (long) shardCount)
                 .sum();
     }
 
@@ -145,7 +151,7 @@ final class EventMonitor implements AutoCloseable {
                     roundCount,
                     status.event().targetMw(),
                     measuredMw == null ? "not yet" : String.format(Locale.ROOT, "%.2f MW", measuredMw),
-                    fleet.getEventTruth(eventId).shedWatts() / 1e6,
+                    fleet.getEventTruth(eventId).shedWatts() / 1e6 * shardCount,
                     status.confirmedCount(),
                     status.assignedCount(),
                     status.unreachableRegions().isEmpty() ? "" : ", without " + status.unreachableRegions()));

@@ -65,6 +65,9 @@ final class OperatorStepRunner {
 
     /** Keeps the fleet of a shard that does not act as the operator in step with the one that does. */
     void observeStep(Step step, OperatorStep action, int stepIndex) {
+        if (action instanceof OperatorStep.SubmitEvent submit) {
+            sender.observeEvent(submit.eventId());
+        }
         for (OperatorRequest request : createRequests(step, action, stepIndex)) {
             String destinationRegion = request.getDestinationRegion();
             if (destinationRegion != null) {

@@ -44,6 +44,11 @@ final class RequestSender {
         return List.copyOf(acceptedEventIds);
     }
 
+    /** Adds an event that another shard submits to {@link #getAcceptedEventIds}, whatever the response was. */
+    void observeEvent(String eventId) {
+        acceptedEventIds.add(eventId);
+    }
+
     /** Returns the submitted events that the center has, which includes those whose outcome stayed unknown. */
     List<String> findExistingEventIds(OperatorClient center) {
         return submittedEventIds.stream()

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,8 @@ public final class ScenarioRunner {
         return ClusterDirectory.locateCluster(outputDirectory.resolve("cluster"));
     }
 
-    /** @param startTime the timeline's time 0; null to start as soon as the fleet is ready */
-    public void recordHistory(Path outputDirectory, @Nullable Instant startTime)
+    /** @param startTimeSupplier called when the fleet is ready; returns time 0 of the timeline, or null for now */
+    public void recordHistory(Path outputDirectory, Supplier<@Nullable Instant> startTimeSupplier)
             throws IOException, InterruptedException {
         boolean isOperator = shard.index() == 0;
         try (HistoryWriter history = isOperator
@@ -79,9 +80,9 @@ public final class ScenarioRunner {
             RunLog log = new RunLog(progressListener);
             Deployment.ServerStepExecutor serverSteps =
                     deployment.prepareTimeline(scenario, history, log::printProgress);
-            log.setStartMicros(getStartMicros(startTime));
-            try (var run = new TimelineRun(
-                    scenario, deployment.getDirectory(), fleet, history, log, serverSteps, isOperator)) {
+            log.setStartMicros(getStartMicros(startTimeSupplier.get()));
+            try (var run =
+                    new TimelineRun(scenario, deployment.getDirectory(), fleet, history, log, serverSteps, shard)) {
                 run.runTimeline();
                 if (isOperator) {
                     deployment.recoverCluster().forEach(log::addViolation);
@@ -99,12 +100,12 @@ public final class ScenarioRunner {
         Path credentialsFile;
         try (var center = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
             if (shouldEnroll) {
-                credentialsFile =
-                        Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
+                Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
             } else {
                 waitUntilEnrolled(center);
-                credentialsFile = Enrollment.exportCredentials(center, workDirectory);
             }
+            progressListener.accept("Exporting device credentials");
+            credentialsFile = Enrollment.exportCredentials(population, shard, center, workDirectory);
         }
         return SimulatedFleet.start(new FleetOptions(
                 population,

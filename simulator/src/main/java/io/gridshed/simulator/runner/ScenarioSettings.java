@@ -17,9 +17,14 @@ public final class ScenarioSettings {
 
     private ScenarioSettings() {}
 
-    /** Returns {@code config} with the scenario's own settings, and appliance times divided by its time factor. */
+    /** Returns {@code config} with the scenario's reading interval and settings, and appliance times divided by its time factor. */
     public static ClusterConfig applySettings(Scenario scenario, ClusterConfig config) {
-        ClusterConfig result = config;
+        var result = new ClusterConfig(
+                config.formatVersion(),
+                scenario.telemetry().intervalSeconds(),
+                config.regions(),
+                config.nodes(),
+                config.settings());
         try {
             for (Map.Entry<String, JsonNode> section :
                     scenario.cluster().settings().entrySet()) {

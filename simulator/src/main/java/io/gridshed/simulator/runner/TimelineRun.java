@@ -5,6 +5,7 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
@@ -40,8 +41,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             HistoryWriter history,
             RunLog log,
             Deployment.ServerStepExecutor serverSteps,
-            boolean isOperator) {
-        this.isOperator = isOperator;
+            Shard shard) {
+        isOperator = shard.index() == 0;
         this.scenario = scenario;
         this.fleet = fleet;
         this.history = history;
@@ -53,7 +54,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         sender = new RequestSender(clientsBySite, history, fleet, log);
         results = new ResultRecorder(center, history, log);
         operatorSteps = new OperatorStepRunner(sender, results, fleet, log.getStartMicros());
-        monitor = new EventMonitor(center, sender::getAcceptedEventIds, fleet, history, log);
+        monitor = new EventMonitor(center, sender::getAcceptedEventIds, fleet, shard, history, log);
     }
 
     /** Returns at {@code duration_s}, or when the last step has ended, with the fleet stopped. */
@@ -89,10 +90,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
 
     @Override
     public void waitForTrigger(Step step, Step.Trigger trigger, long dueMicros) throws InterruptedException {
-        // Another shard does not see the rounds, so its step runs at at_s.
-        if (isOperator) {
-            monitor.waitForTrigger(trigger, dueMicros);
-        }
+        monitor.waitForTrigger(trigger, dueMicros);
     }
 
     @Override
