@@ -94,7 +94,8 @@ final class ReadingUploader {
             ReadingChunk chunk =
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
-            deadlineMillis = nowMillis + (INITIAL_TIMEOUT_MILLIS << attemptCount);
+            // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
+            deadlineMillis = nowMillis + (isBacklog ? INITIAL_TIMEOUT_MILLIS : INITIAL_TIMEOUT_MILLIS << attemptCount);
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

@@ -83,7 +83,7 @@ class ReadingsTest extends AgentTestBase {
         home.setLinkUp(true);
 
         assertThat(network.runUntil(() -> !region.storedReadings.isEmpty(), 60_000))
-                .isEqualTo(80 + 1500 + 3000 + 6000 + 120);
+                .isEqualTo(80 + 3 * 1500 + 120);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.gridshed.core.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -9,11 +10,15 @@ import java.util.Objects;
  * query's start. Adding readings in log order deduplicates them. Not thread-safe while it is being filled.
  */
 public final class ReadingBlock {
+    /** Fewer readings are added faster one by one. */
+    private static final int MIN_BULK_COUNT = 4;
+
     private final ReadingQuery query;
     private final int intervalCount;
     private final int[] energyWattHours;
     private final char[] curtailedSeconds;
     private final byte[] flags;
+    private final byte[] missingFlags;
 
     /** Creates a block in which every reading is missing. */
     public ReadingBlock(ReadingQuery query, int intervalSeconds) {
@@ -29,6 +34,7 @@ public final class ReadingBlock {
         energyWattHours = new int[cellCount];
         curtailedSeconds = new char[cellCount];
         flags = new byte[cellCount];
+        missingFlags = new byte[intervalCount];
     }
 
     public ReadingQuery getQuery() {
@@ -64,6 +70,22 @@ public final class ReadingBlock {
         } else if ((flags[cell] & ReadingFlags.CORRECTED) == 0
                 && (energyWattHours[cell] != wattHours || curtailedSeconds[cell] != seconds)) {
             flags[cell] |= (byte) ReadingFlags.CONFLICT;
+        }
+    }
+
+    /** Adds {@code count} consecutive readings from {@code wattHours[sourceOffset]}, none of them impossible. */
+    public void addReadings(
+            int deviceIndex, int intervalOffset, int[] wattHours, int sourceOffset, int count, int seconds) {
+        int cell = getCell(deviceIndex, Objects.checkFromIndexSize(intervalOffset, count, intervalCount));
+        if (count >= MIN_BULK_COUNT && Arrays.equals(flags, cell, cell + count, missingFlags, 0, count)) {
+            System.arraycopy(wattHours, sourceOffset, energyWattHours, cell, count);
+            Arrays.fill(curtailedSeconds, cell, cell + count, (char) seconds);
+            Arrays.fill(flags, cell, cell + count, (byte) ReadingFlags.PRESENT);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            addReading(
+                    deviceIndex, intervalOffset + i, wattHours[sourceOffset + i], seconds, /* isImpossible= */ false);
         }
     }
 

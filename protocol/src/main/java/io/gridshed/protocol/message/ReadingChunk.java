@@ -28,6 +28,7 @@ public final class ReadingChunk {
     public static final int MAX_ENCODED_LENGTH = 1280;
 
     private static final int MAX_HEADER_LENGTH = 12;
+    private static final int MAX_BODY_LENGTH = MAX_ENCODED_LENGTH - MAX_HEADER_LENGTH;
     private static final int MAX_READING_LENGTH = 26;
 
     private final byte[] encoded;
@@ -188,13 +189,36 @@ public final class ReadingChunk {
             if (hasStatus) {
                 body.writeVarint(curtailedSeconds).writeVarint(epoch).writeVarint(index);
             }
-            if (body.getLength() > MAX_ENCODED_LENGTH - MAX_HEADER_LENGTH) {
+            if (body.getLength() > MAX_BODY_LENGTH) {
                 body.setLength(previousLength);
                 return false;
             }
             readingCount++;
             setPrevious(energyWattHours, curtailedSeconds, epoch, index);
             return true;
+        }
+
+        /**
+         * Appends readings for the intervals after the last one, with its status, several times faster than {@link
+         * #tryAdd}. Returns the offset in {@code wattHours} of the first that did not fit, or {@code endOffset}.
+         */
+        public int extendRun(int[] wattHours, int startOffset, int endOffset) {
+            Limits.checkRange("readingCount", readingCount, 1, MAX_READING_COUNT);
+            int fittingEndOffset = Math.min(endOffset, startOffset + MAX_READING_COUNT - readingCount);
+            int previous = previousEnergyWattHours;
+            int offset = startOffset;
+            for (; offset < fittingEndOffset; offset++) {
+                int previousLength = body.getLength();
+                body.writeVarint(ByteWriter.encodeZigzag((long) wattHours[offset] - previous) << 1);
+                if (body.getLength() > MAX_BODY_LENGTH) {
+                    body.setLength(previousLength);
+                    break;
+                }
+                previous = wattHours[offset];
+            }
+            readingCount += offset - startOffset;
+            previousEnergyWattHours = previous;
+            return offset;
         }
 
         /** Returns the chunk, which needs at least one reading, and empties this builder. */

@@ -2,12 +2,15 @@ package io.gridshed.protocol.message;
 
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a {@link ReadingChunk} in place, without allocation. Invalid bytes throw {@link MalformedMessageException}.
  * Reusable, and not thread-safe.
  */
 public final class ReadingCursor {
+    private static final int SAFE_MAGNITUDE_BITS = 30;
+
     private final ByteReader reader = new ByteReader();
     private int intervalSeconds;
     private long firstIntervalStartMillis;
@@ -17,6 +20,7 @@ public final class ReadingCursor {
     private int curtailedSeconds;
     private long epoch;
     private long index;
+    private long largestMagnitude;
 
     /** Reads the header of an encoded chunk and positions this cursor before its first reading. */
     public ReadingCursor reset(byte[] array, int offset, int length) {
@@ -63,15 +67,63 @@ public final class ReadingCursor {
         return true;
     }
 
-    /** Decodes the remaining readings and checks that no byte follows them. */
-    public void validateRemaining() {
+    /**
+     * Moves over 1 to {@code maxCount} readings that have the same status, several times faster than {@link #advance}.
+     * Returns their count, or 0 after the last reading.
+     *
+     * @param wattHours receives their energy from index 0, unless it is null
+     */
+    public int advanceRun(int @Nullable [] wattHours, int maxCount) {
+        if (!advance()) {
+            return 0;
+        }
+        int endCount = Math.min(maxCount, readingCount - readingIndex);
+        byte[] bytes = reader.getArray();
+        int position = reader.getPosition();
+        int lastPosition = position + reader.getRemaining() - 1;
+        int energy = energyWattHours;
+        int magnitude = Math.abs(energy);
+        int count = 0;
+        while (true) {
+            if (wattHours != null) {
+                wattHours[count] = energy;
+            }
+            // A status, a difference of over two bytes and an energy that could overflow are left to advance().
+            if (++count == endCount || position > lastPosition || magnitude >>> SAFE_MAGNITUDE_BITS != 0) {
+                break;
+            }
+            int tagged = bytes[position];
+            if ((tagged & 1) != 0) {
+                break;
+            }
+            if (tagged < 0) {
+                if (position == lastPosition || bytes[position + 1] < 0) {
+                    break;
+                }
+                tagged = (tagged & 0x7F) | bytes[++position] << 7;
+            }
+            position++;
+            energy += (tagged >>> 2) ^ -(tagged >>> 1 & 1);
+            magnitude = Math.max(magnitude, Math.abs(energy));
+        }
+        reader.skipBytes(position - reader.getPosition());
+        readingIndex += count - 1;
+        energyWattHours = energy;
+        largestMagnitude = Math.max(largestMagnitude, Integer.toUnsignedLong(magnitude));
+        return count;
+    }
+
+    /** Decodes the remaining readings, checks that no byte follows them, and returns their largest absolute energy. */
+    public long validateRemaining() {
+        largestMagnitude = 0;
         boolean hasReading = true;
         while (hasReading) {
-            hasReading = advance();
+            hasReading = advanceRun(null, Integer.MAX_VALUE) > 0;
         }
         if (reader.getRemaining() != 0) {
             throw new MalformedMessageException("chunk has trailingByteCount=" + reader.getRemaining());
         }
+        return largestMagnitude;
     }
 
     public int getIntervalSeconds() {

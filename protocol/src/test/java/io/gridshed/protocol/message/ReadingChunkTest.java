@@ -7,8 +7,10 @@ import io.gridshed.protocol.RandomMessages;
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -27,6 +29,34 @@ class ReadingChunkTest {
             assertThat(parsed.getEndMillis()).isEqualTo(decoded.getLast().intervalStartMillis() + 300_000);
         }
         assertThat(decoded).isEqualTo(readings);
+    }
+
+    @Property(seed = "3", tries = 200)
+    void encodesAndDecodesRunsLikeSingleReadings(@ForAll long seed) {
+        var random = new Random(seed);
+        int shift = random.nextInt(Integer.SIZE);
+        int[] wattHours = random.ints(1100).map(value -> value >> shift).toArray();
+        var builder = new ReadingChunk.Builder(300);
+        builder.tryAdd(0, wattHours[0], 7, 1, 2);
+        int count = builder.extendRun(wattHours, 1, wattHours.length);
+        List<Reading> readings = IntStream.range(0, wattHours.length)
+                .mapToObj(index -> new Reading(index * 300_000L, wattHours[index], 7, new SequenceNumber(1, 2)))
+                .toList();
+        ReadingChunk chunk = builder.build();
+        assertThat(chunk).isEqualTo(ReadingChunk.encodeAll(300, readings).getFirst());
+
+        List<Integer> decoded = new ArrayList<>();
+        int[] run = new int[1 + random.nextInt(100)];
+        ReadingCursor cursor = chunk.openCursor();
+        for (int length; (length = cursor.advanceRun(run, run.length)) > 0; ) {
+            Arrays.stream(run, 0, length).forEach(decoded::add);
+        }
+        assertThat(decoded).isEqualTo(Arrays.stream(wattHours, 0, count).boxed().toList());
+        assertThat(chunk.openCursor().validateRemaining())
+                .isEqualTo(decoded.stream()
+                        .mapToLong(value -> Math.abs((long) value))
+                        .max()
+                        .orElseThrow());
     }
 
     @Property(seed = "2", tries = 200)
@@ -55,6 +85,8 @@ class ReadingChunkTest {
     013c000200, truncated
     013c00010000, trailingByteCount=1
     013c0001013d0000, curtailedSeconds=61
+    013c00020080, truncated
+    013c0002f8ffffff1f08, exceeds 32 bits
     013c00018080808020, exceeds 32 bits
     """)
     void refusesMalformedChunk(String hex, String expectedText) {

@@ -2,7 +2,8 @@ package io.gridshed.region.readings;
 
 /**
  * Estimates how fast the log can take bytes: bytes committed per second in which a commit was outstanding. Idle time
- * does not count, so low demand is not mistaken for a slow disk. Not thread-safe.
+ * does not count, so low demand is not mistaken for a slow disk. It does age the totals, so that a log that is mostly
+ * idle still forgets an election within seconds. Not thread-safe.
  */
 final class DrainRateEstimator {
     private static final double TIME_CONSTANT_SECONDS = 1;
@@ -24,18 +25,16 @@ final class DrainRateEstimator {
         committedBytes += byteCount;
     }
 
-    /** Returns 0 before the first commit. The rate decays while an append is stalled. */
+    /** Returns 0 before the first commit, and after minutes without one. The rate decays while an append is stalled. */
     double getBytesPerSecond(long nowNanos) {
         decayTotals(nowNanos);
-        return busySeconds == 0 ? 0 : committedBytes / busySeconds;
+        return busySeconds < Double.MIN_NORMAL ? 0 : committedBytes / busySeconds;
     }
 
     private void decayTotals(long nowNanos) {
-        if (outstandingCount > 0) {
-            double decay = Math.exp((updateNanos - nowNanos) / 1e9 / TIME_CONSTANT_SECONDS);
-            committedBytes *= decay;
-            busySeconds = busySeconds * decay + TIME_CONSTANT_SECONDS * (1 - decay);
-        }
+        double decay = Math.exp(Math.min(0, updateNanos - nowNanos) / 1e9 / TIME_CONSTANT_SECONDS);
+        committedBytes *= decay;
+        busySeconds = busySeconds * decay + (outstandingCount > 0 ? TIME_CONSTANT_SECONDS * (1 - decay) : 0);
         updateNanos = nowNanos;
     }
 }

@@ -74,10 +74,7 @@ public record ReadingValidator(
                     "A chunk of deviceIndex=%s is not on the grid of intervalSeconds=%s",
                     deviceIndex,
                     grid.getIntervalSeconds());
-            long largestMagnitude = 0;
-            while (cursor.advance()) {
-                largestMagnitude = Math.max(largestMagnitude, Math.abs((long) cursor.getEnergyWattHours()));
-            }
+            long largestMagnitude = cursor.validateRemaining();
             int limit = computeLimitWattHours(deviceIndex);
             if (largestMagnitude > limit) {
                 limits.put(deviceIndex, limit);

@@ -23,6 +23,8 @@ import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.StateMachine;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -176,18 +178,19 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     private void storeBatch(LoggedBatch batch) {
         RangeSet<Long> intervals = TreeRangeSet.create();
+        // The chunks of an entry cover few distinct ranges, and a lookup in a primitive set is much cheaper.
+        LongSet addedRanges = new LongOpenHashSet();
         var cursor = new ReadingCursor();
         ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
             cursor.reset(bytes, offset, length);
+            long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
             checkArgument(
                     grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
                     "The log has readings of intervalSeconds=%s, but reading_interval_s=%s",
                     cursor.getIntervalSeconds(),
                     grid.getIntervalSeconds());
-            long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
-            Range<Long> range = Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount());
-            if (!intervals.encloses(range)) {
-                intervals.add(range);
+            if (addedRanges.add(firstInterval << Short.SIZE | cursor.getReadingCount())) {
+                intervals.add(Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount()));
             }
         });
         store.addBatch(batch);

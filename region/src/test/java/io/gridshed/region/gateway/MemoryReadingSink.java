@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A reading store in memory that can be made to fail its commits or to grant no credit. */
 final class MemoryReadingSink implements ReadingSink {
@@ -15,6 +16,11 @@ final class MemoryReadingSink implements ReadingSink {
     volatile long retentionStartMillis;
     volatile long maxEndMillis = Long.MAX_VALUE;
     volatile long backlogCreditBytes = 1 << 20;
+
+    /** Commits wait for this. */
+    volatile CompletableFuture<?> commitGate = CompletableFuture.completedFuture(null);
+
+    final AtomicInteger submittedChunkCount = new AtomicInteger();
 
     private record ReadingKey(int deviceIndex, long intervalStartMillis) {}
 
@@ -27,7 +33,8 @@ final class MemoryReadingSink implements ReadingSink {
 
     @Override
     public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
-        return CompletableFuture.runAsync(() -> commitBatch(batch, priority), commitExecutor);
+        batch.forEachChunk((_, _, _, _) -> submittedChunkCount.incrementAndGet());
+        return commitGate.thenRunAsync(() -> commitBatch(batch, priority), commitExecutor);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +92,21 @@ class UploadTest {
 
         assertThat(cell.devices.stream().filter(device -> !device.acknowledgedIntervalStarts.isEmpty()))
                 .hasSizeBetween(1, 6);
+    }
+
+    @Test
+    void submitsRetransmittedBacklogOnceWhileCommitIsStalled() {
+        bufferReadings(576);
+        cell.readings.commitGate = new CompletableFuture<>();
+        cell.runFor(10_000);
+        assertThat(cell.requests.stream().filter(request -> request.kind() == MessageKind.BACKLOG_UPLOAD))
+                .hasSizeGreaterThan(3 * DEVICE_COUNT);
+        assertThat(cell.readings.submittedChunkCount).hasValue(DEVICE_COUNT);
+
+        cell.readings.commitGate.complete(null);
+        cell.runFor(1000);
+
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
     }
 
     private void bufferReadings(int readingCount) {

@@ -94,6 +94,19 @@ class BackpressureTest {
         assertThat(sink.getBacklogCreditBytes()).isBetween(1L << 20, 3L << 19);
     }
 
+    @Test
+    void restoresCreditWithinSecondsAfterStalledCommit() {
+        commitBatchesAt(3000, 1);
+        assertThat(sink.getBacklogCreditBytes()).isLessThan(1L << 20);
+
+        for (int i = 0; i < 10; i++) {
+            nowMillis += 290;
+            commitBatchesAt(10, 1);
+        }
+
+        assertThat(sink.getBacklogCreditBytes()).isEqualTo(16L << 20);
+    }
+
     private void commitBatchesAt(long commitMillis, int batchCount) {
         for (int i = 0; i < batchCount; i++) {
             CompletableFuture<Void> commit = sink.submitBatch(FULL_BATCH, Priority.BACKLOG);

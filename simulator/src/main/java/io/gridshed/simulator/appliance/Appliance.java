@@ -136,8 +136,15 @@ public abstract class Appliance {
      * has the model's daily shape, but is not continuous with the state at the origin.
      */
     public final int getHistoryWattHours(long startMillis, int intervalSeconds) {
-        double hour = clock.getHour(startMillis + intervalSeconds * 500L);
+        double hour = clock.getMiddleHour(startMillis, intervalSeconds);
         return (int) Math.round(getHistoryPowerWatts(hour) * intervalSeconds / 3600);
+    }
+
+    /** Stores {@link #getHistoryWattHours} of {@code count} consecutive intervals in {@code wattHours}. */
+    public void fillHistory(long startMillis, int intervalSeconds, int[] wattHours, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            wattHours[offset] = getHistoryWattHours(startMillis + offset * 1000L * intervalSeconds, intervalSeconds);
+        }
     }
 
     /** Returns the true controllable power while the appliance runs. */

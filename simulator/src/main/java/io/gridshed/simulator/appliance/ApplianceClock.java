@@ -15,4 +15,9 @@ record ApplianceClock(long originMillis, double timeFactor, double startHour) {
     double getHour(long timeMillis) {
         return startHour + (timeMillis - originMillis) * timeFactor / MILLIS_PER_HOUR;
     }
+
+    /** Returns {@link #getHour} of the middle of an interval. */
+    double getMiddleHour(long startMillis, int intervalSeconds) {
+        return getHour(startMillis + intervalSeconds * 500L);
+    }
 }

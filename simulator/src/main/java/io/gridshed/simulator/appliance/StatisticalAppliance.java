@@ -1,6 +1,7 @@
 package io.gridshed.simulator.appliance;
 
 import io.gridshed.protocol.message.DeviceType;
+import java.util.Arrays;
 
 /** A constant load that is active or idle for whole slots of time, each drawn independently. */
 final class StatisticalAppliance extends ParametricAppliance {
@@ -35,13 +36,36 @@ final class StatisticalAppliance extends ParametricAppliance {
         return isActiveAt(hour) ? getLoadWatts() : 0;
     }
 
+    /** Evaluates the model once per slot, because a storm needs hundreds of millions of readings. */
+    @Override
+    public void fillHistory(long startMillis, int intervalSeconds, int[] wattHours, int count) {
+        if (settings.activeFraction() == 1) {
+            Arrays.fill(wattHours, 0, count, getHistoryWattHours(startMillis, intervalSeconds));
+            return;
+        }
+        long previousSlot = Long.MIN_VALUE;
+        int slotWattHours = 0;
+        for (int offset = 0; offset < count; offset++) {
+            long intervalStartMillis = startMillis + offset * 1000L * intervalSeconds;
+            long slot = getSlot(clock.getMiddleHour(intervalStartMillis, intervalSeconds));
+            if (slot != previousSlot) {
+                previousSlot = slot;
+                slotWattHours = getHistoryWattHours(intervalStartMillis, intervalSeconds);
+            }
+            wattHours[offset] = slotWattHours;
+        }
+    }
+
+    private long getSlot(double hour) {
+        return (long) Math.floor(hour * slotsPerHour + slotPhase);
+    }
+
     private double getLoadWatts() {
         return settings.loadKwMean() * 1000 * sizeFactor;
     }
 
     private boolean isActiveAt(double hour) {
         double activeFraction = settings.activeFraction();
-        return activeFraction == 1
-                || drawUniform((long) Math.floor(hour * slotsPerHour + slotPhase), "active") < activeFraction;
+        return activeFraction == 1 || drawUniform(getSlot(hour), "active") < activeFraction;
     }
 }

@@ -156,6 +156,23 @@ class ApplianceTest {
     }
 
     @Test
+    void fillsHistoryWithValuesOfSingleIntervals() {
+        for (var settings : List.of(ALWAYS_ACTIVE, new DeviceTypeSettings(1.0, 4, 4, 0.1, 0.5))) {
+            Appliance appliance = createStatistical(DeviceType.WATER_HEATER, settings, Map.of())
+                    .getFirst();
+            long startMillis = ORIGIN_MILLIS - 48 * HOUR_MILLIS;
+            int[] wattHours = new int[576];
+
+            appliance.fillHistory(startMillis, 300, wattHours, wattHours.length);
+
+            assertThat(wattHours)
+                    .isEqualTo(IntStream.range(0, wattHours.length)
+                            .map(i -> appliance.getHistoryWattHours(startMillis + i * 300_000L, 300))
+                            .toArray());
+        }
+    }
+
+    @Test
     void appliesShedFactorReboundAndTimeFactor() {
         Map<String, Object> behavior = Map.of(
                 "time_factor", 4,

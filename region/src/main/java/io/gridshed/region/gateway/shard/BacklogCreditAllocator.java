@@ -13,7 +13,7 @@ import io.gridshed.protocol.message.UploadCredit;
 final class BacklogCreditAllocator {
     static final UploadCredit CONTINUATION = new UploadCredit(ReadingChunk.MAX_READING_COUNT, 0);
 
-    private static final int ESTIMATED_BYTES_PER_READING = 3;
+    private static final int ESTIMATED_BYTES_PER_READING = 2;
 
     /** 48 hours of 60 s readings. A device that claims more cannot take the other devices' credit. */
     private static final int MAX_CHARGED_READING_COUNT = 2880;
@@ -21,13 +21,13 @@ final class BacklogCreditAllocator {
     /** The typical time from a grant until the store counts its bytes as queued. */
     private static final double TRANSIT_MILLIS = 250;
 
-    /** Refused devices are told to ask again at most 10,000 times a second in total, however many there are. */
-    private static final double RETRY_SPACING_MILLIS = 0.1;
+    /** Refused devices are told to ask again at most 20,000 times a second in total, however many there are. */
+    private static final double RETRY_SPACING_MILLIS = 0.05;
 
     private static final int MIN_RETRY_DELAY_MILLIS = 1000;
 
-    /** Beyond this, the device's next keepalive asks soon enough. */
-    private static final int MAX_RETRY_DELAY_MILLIS = 20_000;
+    /** The time in which a node is asked by 1.2M devices. Further devices ask again at their next keepalive. */
+    private static final int MAX_RETRY_DELAY_MILLIS = 60_000;
 
     private final ReadingSink sink;
     private double bytesInTransit;

@@ -7,6 +7,8 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +17,8 @@ final class UploadBatcher {
     private static final int BATCH_INTERVAL_MILLIS = 50;
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
-    private record PendingUpload(long firstIntervalStartMillis, int readingCount, Responder<UploadReply> responder) {}
+    private record PendingUpload(
+            int deviceIndex, long firstIntervalStartMillis, int readingCount, Responder<UploadReply> responder) {}
 
     private record SubmittedBatch(CompletableFuture<Void> commit, ArrayDeque<PendingUpload> uploads) {}
 
@@ -23,6 +26,7 @@ final class UploadBatcher {
     private final ReadingSink sink;
     private final ReadingSink.Priority priority;
     private final ArrayDeque<SubmittedBatch> submittedBatches = new ArrayDeque<>();
+    private final IntSet pendingBacklogDevices = new IntOpenHashSet();
     private ReadingBatch openBatch = new ReadingBatch();
     private ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
     private long openIntervalNumber;
@@ -36,7 +40,12 @@ final class UploadBatcher {
 
     void addUpload(int deviceIndex, ReadingChunk uploaded, Responder<UploadReply> responder, long nowMillis) {
         ReadingChunk chunk = removeFutureReadings(uploaded);
-        var upload = new PendingUpload(chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
+        var upload =
+                new PendingUpload(deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
+        // While the log is slow, a retransmission must not add to its load. The original's reply answers it.
+        if (priority == ReadingSink.Priority.BACKLOG && pendingBacklogDevices.contains(deviceIndex)) {
+            return;
+        }
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
         if (rejection != UploadRejection.NONE && !core.getControl().isClockValid()) {
@@ -64,6 +73,9 @@ final class UploadBatcher {
         openBatch.addChunk(deviceIndex, encoded, 0, encoded.length);
         openUploads.addLast(upload);
         pendingCount++;
+        if (priority == ReadingSink.Priority.BACKLOG) {
+            pendingBacklogDevices.add(deviceIndex);
+        }
     }
 
     /** Submits the open batch at the end of its interval, and sends one batch of replies. Returns whether it sent any. */
@@ -79,7 +91,9 @@ final class UploadBatcher {
         for (int sentCount = 0;
                 sentCount < Worker.BATCH_SIZE && !oldest.uploads().isEmpty();
                 sentCount++) {
-            sendOutcome(oldest.uploads().removeFirst(), isDurable, nowMillis);
+            PendingUpload upload = oldest.uploads().removeFirst();
+            pendingBacklogDevices.remove(upload.deviceIndex());
+            sendOutcome(upload, isDurable, nowMillis);
             pendingCount--;
         }
         if (oldest.uploads().isEmpty()) {

@@ -5,122 +5,167 @@ import io.gridshed.protocol.wire.ByteWriter;
 import java.util.function.Consumer;
 
 /**
- * Encodes a sequence of readings, each as its difference from the previous one. All integers are varints:
+ * Encodes a sequence of {@link ReadingRun}s, each field as its difference from the previous one. All integers are
+ * varints:
  *
  * <pre>
- * reading = zigzag(energy difference) * 4 + mode, followed by
- *   mode 0: nothing; the next interval of the same device and log entry
- *   mode 1: the log index difference; the next interval of the same device
- *   mode 2: the differences of log index, device index and interval
- *   mode 3: those, then kind, curtailed seconds, applied epoch and applied index
+ * run      = (readingCount * 4 + hasStatus * 2 + hasPosition) logIndex [position] [status] energy...
+ * position = deviceIndex firstInterval; without it, the run continues the previous one
+ * status   = kind curtailedSeconds appliedEpoch appliedIndex, as values and not as differences
  * </pre>
  */
 final class BlockCodec {
-    private static final int MODE_BITS = 2;
-    private static final int SAME_ENTRY = 0;
-    private static final int NEW_ENTRY = 1;
-    private static final int NEW_POSITION = 2;
-    private static final int NEW_STATUS = 3;
-    private static final int MAX_READING_BYTES = 80;
+    private static final int HAS_POSITION = 1;
+    private static final int HAS_STATUS = 2;
+    private static final int FLAG_BITS = 2;
+    private static final int MAX_RUN_BYTES = 80 + 5 * ReadingRun.MAX_READING_COUNT;
 
     private ByteWriter output = new ByteWriter(4096);
-    private StoredReading previous = new StoredReading();
+    private int deviceIndex;
+    private long endInterval;
+    private long logIndex;
+    private int energyWattHours;
+    private int kind;
+    private int curtailedSeconds;
+    private long appliedEpoch;
+    private long appliedIndex;
 
-    /** Returns the encoding of the readings since the last {@link #startBlock}. */
+    /** Returns the encoding of the runs since the last {@link #startBlock}. */
     ByteWriter getOutput() {
         return output;
     }
 
     void startBlock() {
         output.clear();
-        previous = new StoredReading();
+        deviceIndex = 0;
+        endInterval = 0;
+        logIndex = 0;
+        energyWattHours = 0;
+        kind = 0;
+        curtailedSeconds = 0;
+        appliedEpoch = 0;
+        appliedIndex = 0;
     }
 
-    void encodeReading(StoredReading reading) {
-        if (output.getArray().length - output.getLength() < MAX_READING_BYTES) {
+    /** Encodes the readings of {@code run} from {@code startOffset} on. */
+    void encodeRun(ReadingRun run, int startOffset) {
+        if (output.getArray().length - output.getLength() < MAX_RUN_BYTES) {
             output = new ByteWriter(2 * output.getArray().length).writeBytes(output.getArray(), 0, output.getLength());
         }
-        int mode = selectMode(reading);
-        long energyDifference = (long) reading.energyWattHours - previous.energyWattHours;
-        output.writeVarint(ByteWriter.encodeZigzag(energyDifference) << MODE_BITS | mode);
-        previous.energyWattHours = reading.energyWattHours;
-        if (mode >= NEW_ENTRY) {
-            output.writeSigned(reading.logIndex - previous.logIndex);
-            previous.logIndex = reading.logIndex;
+        long firstInterval = run.firstInterval + startOffset;
+        boolean hasPosition = run.deviceIndex != deviceIndex || firstInterval != endInterval;
+        boolean hasStatus = run.kind != kind
+                || run.curtailedSeconds != curtailedSeconds
+                || run.appliedEpoch != appliedEpoch
+                || run.appliedIndex != appliedIndex;
+        int flags = (hasPosition ? HAS_POSITION : 0) | (hasStatus ? HAS_STATUS : 0);
+        output.writeVarint((run.readingCount - startOffset) << FLAG_BITS | flags)
+                .writeSigned(run.logIndex - logIndex);
+        logIndex = run.logIndex;
+        if (hasPosition) {
+            output.writeVarint(run.deviceIndex - deviceIndex).writeSigned(firstInterval - endInterval);
+            deviceIndex = run.deviceIndex;
         }
-        if (mode >= NEW_POSITION) {
-            output.writeVarint(reading.deviceIndex - previous.deviceIndex)
-                    .writeSigned(reading.interval - previous.interval);
-            previous.deviceIndex = reading.deviceIndex;
+        endInterval = run.firstInterval + run.readingCount;
+        if (hasStatus) {
+            kind = run.kind;
+            curtailedSeconds = run.curtailedSeconds;
+            appliedEpoch = run.appliedEpoch;
+            appliedIndex = run.appliedIndex;
+            output.writeVarint(kind)
+                    .writeVarint(curtailedSeconds)
+                    .writeVarint(appliedEpoch)
+                    .writeVarint(appliedIndex);
         }
-        previous.interval = reading.interval;
-        if (mode == NEW_STATUS) {
-            output.writeVarint(reading.kind)
-                    .writeVarint(reading.curtailedSeconds)
-                    .writeVarint(reading.appliedEpoch)
-                    .writeVarint(reading.appliedIndex);
-            previous.kind = reading.kind;
-            previous.curtailedSeconds = reading.curtailedSeconds;
-            previous.appliedEpoch = reading.appliedEpoch;
-            previous.appliedIndex = reading.appliedIndex;
-        }
+        encodeEnergies(run.energyWattHours, startOffset, run.readingCount);
     }
 
-    private int selectMode(StoredReading reading) {
-        if (reading.kind != previous.kind
-                || reading.curtailedSeconds != previous.curtailedSeconds
-                || reading.appliedEpoch != previous.appliedEpoch
-                || reading.appliedIndex != previous.appliedIndex) {
-            return NEW_STATUS;
+    /** Keeps its position in a local variable, which is several times faster than {@link ByteWriter#writeSigned}. */
+    private void encodeEnergies(int[] values, int startOffset, int endOffset) {
+        byte[] bytes = output.getArray();
+        int position = output.getLength();
+        int previous = energyWattHours;
+        for (int offset = startOffset; offset < endOffset; offset++) {
+            // An overflow here is undone by the decoder's.
+            int difference = values[offset] - previous;
+            previous = values[offset];
+            int zigzag = (difference << 1) ^ (difference >> 31);
+            for (; (zigzag & ~0x7F) != 0; zigzag >>>= 7) {
+                bytes[position++] = (byte) (zigzag | 0x80);
+            }
+            bytes[position++] = (byte) zigzag;
         }
-        if (reading.deviceIndex != previous.deviceIndex || reading.interval != previous.interval + 1) {
-            return NEW_POSITION;
-        }
-        return reading.logIndex == previous.logIndex ? SAME_ENTRY : NEW_ENTRY;
+        output.setLength(position);
+        energyWattHours = previous;
     }
 
-    /** Decodes one block, whose readings are sorted by device. */
+    /** Decodes blocks, whose runs are sorted by device and whose checksum has been verified. Reusable. */
     static final class Decoder {
         private final ByteReader input = new ByteReader();
-        private final StoredReading reading = new StoredReading();
-        private boolean hasReading;
+        private final ReadingRun run = new ReadingRun();
+        private int energyWattHours;
+        private boolean hasRun;
 
-        Decoder(byte[] block) {
+        void openBlock(byte[] block) {
             input.reset(block);
-            decodeNextReading();
+            energyWattHours = 0;
+            run.deviceIndex = 0;
+            run.firstInterval = 0;
+            run.logIndex = 0;
+            run.readingCount = 0;
+            run.kind = 0;
+            run.curtailedSeconds = 0;
+            run.appliedEpoch = 0;
+            run.appliedIndex = 0;
+            decodeRun();
         }
 
-        /** Passes the remaining readings of devices below {@code endDeviceIndex} to {@code consumer}. */
-        void decodeUntil(int endDeviceIndex, Consumer<StoredReading> consumer) {
-            while (hasReading && reading.deviceIndex < endDeviceIndex) {
-                consumer.accept(reading);
-                decodeNextReading();
+        /** Passes the remaining runs of devices below {@code endDeviceIndex} to {@code consumer}. */
+        void decodeUntil(int endDeviceIndex, Consumer<ReadingRun> consumer) {
+            while (hasRun && run.deviceIndex < endDeviceIndex) {
+                consumer.accept(run);
+                decodeRun();
             }
         }
 
-        private void decodeNextReading() {
-            hasReading = input.getRemaining() > 0;
-            if (!hasReading) {
+        private void decodeRun() {
+            hasRun = input.getRemaining() > 0;
+            if (!hasRun) {
                 return;
             }
-            long tag = input.readVarint();
-            int mode = (int) tag & NEW_STATUS;
-            reading.energyWattHours += (int) ByteReader.decodeZigzag(tag >>> MODE_BITS);
-            if (mode >= NEW_ENTRY) {
-                reading.logIndex += input.readSignedLong();
+            int tag = (int) input.readVarint();
+            run.firstInterval += run.readingCount;
+            run.readingCount = tag >>> FLAG_BITS;
+            run.logIndex += input.readSignedLong();
+            if ((tag & HAS_POSITION) != 0) {
+                run.deviceIndex += (int) input.readVarint();
+                run.firstInterval += input.readSignedLong();
             }
-            if (mode >= NEW_POSITION) {
-                reading.deviceIndex += (int) input.readVarint();
-                reading.interval += input.readSignedLong();
-            } else {
-                reading.interval++;
+            if ((tag & HAS_STATUS) != 0) {
+                run.kind = (int) input.readVarint();
+                run.curtailedSeconds = (int) input.readVarint();
+                run.appliedEpoch = input.readVarint();
+                run.appliedIndex = input.readVarint();
             }
-            if (mode == NEW_STATUS) {
-                reading.kind = (int) input.readVarint();
-                reading.curtailedSeconds = (int) input.readVarint();
-                reading.appliedEpoch = input.readVarint();
-                reading.appliedIndex = input.readVarint();
+            decodeEnergies(run.energyWattHours, run.readingCount);
+        }
+
+        private void decodeEnergies(int[] values, int count) {
+            byte[] bytes = input.getArray();
+            int position = input.getPosition();
+            int value = energyWattHours;
+            for (int offset = 0; offset < count; offset++) {
+                int next = bytes[position++];
+                int zigzag = next & 0x7F;
+                for (int shift = 7; next < 0; shift += 7) {
+                    next = bytes[position++];
+                    zigzag |= (next & 0x7F) << shift;
+                }
+                value += (zigzag >>> 1) ^ -(zigzag & 1);
+                values[offset] = value;
             }
+            input.skipBytes(position - input.getPosition());
+            energyWattHours = value;
         }
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.core.readings.ReadingGrid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -44,14 +45,15 @@ final class Compaction {
         int blockCount = inputs.stream().mapToInt(Segment::getBlockCount).max().orElseThrow();
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
                 var writer = new SegmentWriter(directory, scope, grid, compressor)) {
-            Consumer<StoredReading> consumer = writer::addReading;
+            Consumer<ReadingRun> consumer = writer::addRun;
             var decoders = new BlockCodec.Decoder[inputs.size()];
+            Arrays.setAll(decoders, _ -> new BlockCodec.Decoder());
             for (int block = 0; block < blockCount; block++) {
                 if (Thread.currentThread().isInterrupted()) {
                     throw new InterruptedIOException("The store is closing");
                 }
                 for (int i = 0; i < decoders.length; i++) {
-                    decoders[i] = inputs.get(i).openBlock(block);
+                    decoders[i].openBlock(inputs.get(i).readBlock(block));
                 }
                 for (int offset = 1; offset <= Segment.DEVICES_PER_BLOCK; offset++) {
                     for (BlockCodec.Decoder decoder : decoders) {

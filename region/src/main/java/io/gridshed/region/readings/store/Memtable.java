@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The newest log entries, undecoded, with a linked list of chunks per device. Thread-safe. */
 final class Memtable {
@@ -65,20 +64,23 @@ final class Memtable {
         }
     }
 
-    /** Passes the readings in a range of devices and intervals to {@code consumer}, by device and then in log order. */
-    void scanReadings(
+    /**
+     * Passes the runs of a range of devices to {@code consumer}, by device and then in log order. It may leave out those
+     * that are outside the range of intervals.
+     */
+    void scanRuns(
             int firstDeviceIndex,
             int endDeviceIndex,
             long firstInterval,
             long endInterval,
-            Consumer<StoredReading> consumer) {
-        var reading = new StoredReading();
+            Consumer<ReadingRun> consumer) {
+        var run = new ReadingRun();
         var cursor = new ReadingCursor();
         var positions = new IntArrayList();
         lock.readLock().lock();
         try {
             for (int device = firstDeviceIndex; device < Math.min(endDeviceIndex, newestLinks.length); device++) {
-                reading.deviceIndex = device;
+                run.deviceIndex = device;
                 for (int link = newestLinks[device]; link != 0; link = chunks.getInt(link - 1)) {
                     positions.push(link - 1);
                 }
@@ -86,7 +88,7 @@ final class Memtable {
                     int position = positions.popInt();
                     LoggedBatch batch = batches.get(chunks.getInt(position + 1));
                     cursor.reset(batch.packedChunks(), chunks.getInt(position + 2), chunks.getInt(position + 3));
-                    scanChunk(batch, cursor, reading, firstInterval, endInterval, consumer);
+                    scanChunk(batch, cursor, run, firstInterval, endInterval, consumer);
                 }
             }
         } finally {
@@ -99,7 +101,7 @@ final class Memtable {
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
                 Closer closer = Closer.create()) {
             var router = new PartitionRouter(directory, compressor, closer);
-            scanReadings(0, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
+            scanRuns(0, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
             List<Segment> segments = new ArrayList<>();
             for (SegmentWriter writer : router.writers.values()) {
                 segments.add(writer.finishSegment());
@@ -111,40 +113,41 @@ final class Memtable {
     private void scanChunk(
             LoggedBatch batch,
             ReadingCursor cursor,
-            StoredReading reading,
+            ReadingRun run,
             long firstInterval,
             long endInterval,
-            Consumer<StoredReading> consumer) {
+            Consumer<ReadingRun> consumer) {
         long interval = grid.getInterval(cursor.getFirstIntervalStartMillis());
         if (interval + cursor.getReadingCount() <= firstInterval) {
             return;
         }
         Integer limitWattHours =
-                batch.limitWattHours().isEmpty() ? null : batch.limitWattHours().get(reading.deviceIndex);
-        long limit = limitWattHours == null ? Long.MAX_VALUE : limitWattHours;
-        int usualKind = batch.isCorrection() ? StoredReading.KIND_CORRECTION : StoredReading.KIND_PLAUSIBLE;
-        reading.logIndex = batch.logIndex();
-        for (; interval < endInterval && cursor.advance(); interval++) {
-            if (interval >= firstInterval) {
-                reading.interval = interval;
-                reading.energyWattHours = cursor.getEnergyWattHours();
-                reading.kind =
-                        Math.abs((long) reading.energyWattHours) > limit ? StoredReading.KIND_IMPOSSIBLE : usualKind;
-                reading.curtailedSeconds = cursor.getCurtailedSeconds();
-                reading.appliedEpoch = cursor.getEpoch();
-                reading.appliedIndex = cursor.getIndex();
-                consumer.accept(reading);
-            }
+                batch.limitWattHours().isEmpty() ? null : batch.limitWattHours().get(run.deviceIndex);
+        // Each reading of a device that has exceeded its limit is a run, so that it has its own kind.
+        int maxRunLength = limitWattHours == null ? ReadingRun.MAX_READING_COUNT : 1;
+        int usualKind = batch.isCorrection() ? ReadingRun.KIND_CORRECTION : ReadingRun.KIND_PLAUSIBLE;
+        run.logIndex = batch.logIndex();
+        long scannedEndInterval = Math.min(endInterval, interval + cursor.getReadingCount());
+        for (; interval < scannedEndInterval; interval += run.readingCount) {
+            long partitionEndInterval = grid.getFirstInterval(grid.getPartition(interval) + 1);
+            run.firstInterval = interval;
+            run.readingCount = cursor.advanceRun(
+                    run.energyWattHours, (int) Math.min(maxRunLength, partitionEndInterval - interval));
+            boolean isImpossible = limitWattHours != null && Math.abs((long) run.energyWattHours[0]) > limitWattHours;
+            run.kind = isImpossible ? ReadingRun.KIND_IMPOSSIBLE : usualKind;
+            run.curtailedSeconds = cursor.getCurtailedSeconds();
+            run.appliedEpoch = cursor.getEpoch();
+            run.appliedIndex = cursor.getIndex();
+            consumer.accept(run);
         }
     }
 
-    /** Sends each reading to the writer of its partition. */
-    private final class PartitionRouter implements Consumer<StoredReading> {
+    /** Sends each run to the writer of its partition. */
+    private final class PartitionRouter implements Consumer<ReadingRun> {
         final Long2ObjectMap<SegmentWriter> writers = new Long2ObjectOpenHashMap<>();
         private final Path directory;
         private final ZstdCompressCtx compressor;
         private final Closer closer;
-        private @Nullable SegmentWriter current;
 
         PartitionRouter(Path directory, ZstdCompressCtx compressor, Closer closer) {
             this.directory = directory;
@@ -153,23 +156,18 @@ final class Memtable {
         }
 
         @Override
-        public void accept(StoredReading reading) {
-            SegmentWriter writer = current;
-            if (writer == null || !writer.coversInterval(reading.interval)) {
-                writer = getWriter(grid.getPartition(reading.interval));
-                current = writer;
-            }
-            writer.addReading(reading);
-        }
-
-        private SegmentWriter getWriter(long partition) {
-            return writers.computeIfAbsent(partition, _ -> {
+        public void accept(ReadingRun run) {
+            long partition = grid.getPartition(run.firstInterval);
+            SegmentWriter writer = writers.get(partition);
+            if (writer == null) {
                 var scope = new Segment.Scope(
                         partition,
                         batches.getFirst().logIndex(),
                         batches.getLast().logIndex());
-                return closer.register(new SegmentWriter(directory, scope, grid, compressor));
-            });
+                writer = closer.register(new SegmentWriter(directory, scope, grid, compressor));
+                writers.put(partition, writer);
+            }
+            writer.addRun(run);
         }
     }
 }

@@ -90,21 +90,23 @@ final class Segment implements AutoCloseable {
         return blockCount;
     }
 
-    /** Passes the readings of a device range to {@code consumer}, with some of the devices just below it. */
-    void scanReadings(int firstDeviceIndex, int endDeviceIndex, Consumer<StoredReading> consumer) {
+    /** Passes the runs of a device range to {@code consumer}, with some of the devices just below it. */
+    void scanRuns(int firstDeviceIndex, int endDeviceIndex, Consumer<ReadingRun> consumer) {
+        var decoder = new BlockCodec.Decoder();
         int endBlock = Math.min(blockCount, Math.ceilDiv(endDeviceIndex, DEVICES_PER_BLOCK));
         for (int block = firstDeviceIndex / DEVICES_PER_BLOCK; block < endBlock; block++) {
-            openBlock(block).decodeUntil(endDeviceIndex, consumer);
+            decoder.openBlock(readBlock(block));
+            decoder.decodeUntil(endDeviceIndex, consumer);
         }
     }
 
-    /** Returns a decoder for {@code block}, which is empty beyond the last one. */
-    BlockCodec.Decoder openBlock(int block) {
+    /** Returns the decompressed {@code block}, which is empty beyond the last one. */
+    byte[] readBlock(int block) {
         long start = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block, blockCount));
         long end = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block + 1, blockCount));
         byte[] frame = content.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE);
         try {
-            return new BlockCodec.Decoder(frame.length == 0 ? frame : Zstd.decompress(frame));
+            return frame.length == 0 ? frame : Zstd.decompress(frame);
         } catch (ZstdException e) {
             throw new UncheckedIOException(new IOException("Segment " + path + " is corrupt in block=" + block, e));
         }

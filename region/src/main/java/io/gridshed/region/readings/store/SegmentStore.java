@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
@@ -41,14 +42,18 @@ public final class SegmentStore implements ReadingStore {
 
     private static final int MAX_PENDING_FLUSH_COUNT = 2;
 
+    // No acknowledgement waits for either thread, so both yield to commands. Only a late flush slows the log.
+    private static final int FLUSH_NICE_INCREMENT = 10;
+    private static final int COMPACTION_NICE_INCREMENT = 15;
+
     private final Path directory;
     private final ReadingGrid grid;
     private final long memtableBytes;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final ExecutorService flushThread = createExecutor("readings-flush");
+    private final ExecutorService flushThread = createExecutor("readings-flush", FLUSH_NICE_INCREMENT);
 
     /** The only thread that removes segments. */
-    private final ExecutorService compactionThread = createExecutor("readings-compaction");
+    private final ExecutorService compactionThread = createExecutor("readings-compaction", COMPACTION_NICE_INCREMENT);
 
     /** Held for reading while the segments of a view are in use, and for writing while segments are deleted. */
     private final ReadWriteLock segmentLock = new ReentrantReadWriteLock();
@@ -101,7 +106,7 @@ public final class SegmentStore implements ReadingStore {
         ReadingQuery query = block.getQuery();
         long firstInterval = grid.getInterval(query.startMillis());
         long endInterval = firstInterval + block.getIntervalCount();
-        Consumer<StoredReading> consumer = reading -> addToBlock(block, firstInterval, reading);
+        Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         segmentLock.readLock().lock();
         try {
             View current = view;
@@ -109,12 +114,12 @@ public final class SegmentStore implements ReadingStore {
             for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
-                        segment.scanReadings(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
+                        segment.scanRuns(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
                     }
                 }
             }
             for (Memtable memtable : current.memtables()) {
-                memtable.scanReadings(
+                memtable.scanRuns(
                         query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
             }
         } finally {
@@ -203,20 +208,30 @@ public final class SegmentStore implements ReadingStore {
         }
     }
 
-    private static void addToBlock(ReadingBlock block, long firstInterval, StoredReading reading) {
-        long offset = reading.interval - firstInterval;
-        if (offset < 0
-                || offset >= block.getIntervalCount()
-                || reading.logIndex > block.getQuery().readingsIndex()
-                || reading.deviceIndex < block.getQuery().firstDeviceIndex()) {
+    private static void addToBlock(ReadingBlock block, long firstInterval, ReadingRun run) {
+        long startInterval = Math.max(firstInterval, run.firstInterval);
+        long endInterval = Math.min(firstInterval + block.getIntervalCount(), run.firstInterval + run.readingCount);
+        if (startInterval >= endInterval
+                || run.logIndex > block.getQuery().readingsIndex()
+                || run.deviceIndex < block.getQuery().firstDeviceIndex()) {
             return;
         }
-        if (reading.kind == StoredReading.KIND_CORRECTION) {
-            block.addCorrection(reading.deviceIndex, (int) offset, reading.energyWattHours);
-        } else {
-            boolean isImpossible = reading.kind == StoredReading.KIND_IMPOSSIBLE;
-            block.addReading(
-                    reading.deviceIndex, (int) offset, reading.energyWattHours, reading.curtailedSeconds, isImpossible);
+        int blockOffset = (int) (startInterval - firstInterval);
+        int runOffset = (int) (startInterval - run.firstInterval);
+        int count = (int) (endInterval - startInterval);
+        if (run.kind == ReadingRun.KIND_PLAUSIBLE) {
+            block.addReadings(
+                    run.deviceIndex, blockOffset, run.energyWattHours, runOffset, count, run.curtailedSeconds);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            int wattHours = run.energyWattHours[runOffset + i];
+            if (run.kind == ReadingRun.KIND_CORRECTION) {
+                block.addCorrection(run.deviceIndex, blockOffset + i, wattHours);
+            } else {
+                block.addReading(
+                        run.deviceIndex, blockOffset + i, wattHours, run.curtailedSeconds, /* isImpossible= */ true);
+            }
         }
     }
 
@@ -320,8 +335,10 @@ public final class SegmentStore implements ReadingStore {
                 executor);
     }
 
-    private static ExecutorService createExecutor(String name) {
-        return Executors.newSingleThreadExecutor(
+    private static ExecutorService createExecutor(String name, int niceIncrement) {
+        ExecutorService executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());
+        executor.execute(() -> ThreadPriorities.lowerCurrentThread(niceIncrement));
+        return executor;
     }
 }

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.wire.ByteWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -19,7 +20,7 @@ import java.util.Arrays;
 /** Writes one {@link Segment}, and leaves out resent readings. Not thread-safe. */
 final class SegmentWriter implements Closeable {
     private static final int COMPRESSION_LEVEL = 1;
-    private static final int NO_DEVICE = -1;
+    private static final int NO_VALUE = -1;
 
     private final Path path;
     private final Segment.Scope scope;
@@ -28,12 +29,15 @@ final class SegmentWriter implements Closeable {
     private final OutputStream output;
     private final BlockCodec codec = new BlockCodec();
     private final LongArrayList offsets = LongArrayList.of(0);
+    private byte[] frame = new byte[0];
     private long sizeBytes;
 
-    /** For each interval of the partition: the last device that had a value, and that device's first value. */
-    private final int[] lastDeviceIndexes;
-
-    private final long[] firstValues;
+    // The first value of the current device in each interval of the partition. Slots outside the range have none.
+    private final int[] firstWattHours;
+    private final int[] firstCurtailedSeconds;
+    private int deviceIndex = NO_VALUE;
+    private int startSlot;
+    private int endSlot;
 
     /** Writers on one thread may share {@code compressor}. */
     SegmentWriter(Path directory, Segment.Scope scope, ReadingGrid grid, ZstdCompressCtx compressor) {
@@ -41,9 +45,9 @@ final class SegmentWriter implements Closeable {
         this.compressor = compressor;
         path = directory.resolve(scope.getFileName());
         firstInterval = grid.getFirstInterval(scope.partition());
-        lastDeviceIndexes = new int[grid.getIntervalsPerPartition()];
-        Arrays.fill(lastDeviceIndexes, NO_DEVICE);
-        firstValues = new long[grid.getIntervalsPerPartition()];
+        firstWattHours = new int[grid.getIntervalsPerPartition()];
+        firstCurtailedSeconds = new int[grid.getIntervalsPerPartition()];
+        Arrays.fill(firstCurtailedSeconds, NO_VALUE);
         try {
             // Snapshots hold hard links to segments, so an existing file must never be overwritten.
             output = new BufferedOutputStream(Files.newOutputStream(path, StandardOpenOption.CREATE_NEW), 1 << 16);
@@ -56,17 +60,14 @@ final class SegmentWriter implements Closeable {
         return new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setChecksum(true);
     }
 
-    boolean coversInterval(long interval) {
-        return interval >= firstInterval && interval < firstInterval + firstValues.length;
-    }
-
-    /** Adds a reading. Readings must be sorted by device, and those of one device by log order. */
-    void addReading(StoredReading reading) {
-        while (offsets.size() <= reading.deviceIndex / Segment.DEVICES_PER_BLOCK) {
+    /** Adds a run. Runs must be sorted by device, and those of one device by log order. */
+    void addRun(ReadingRun run) {
+        while (offsets.size() <= run.deviceIndex / Segment.DEVICES_PER_BLOCK) {
             finishBlock();
         }
-        if (reading.kind == StoredReading.KIND_CORRECTION || !isResent(reading)) {
-            codec.encodeReading(reading);
+        int resentCount = run.kind == ReadingRun.KIND_CORRECTION ? 0 : recordFirstValues(run);
+        if (resentCount < run.readingCount) {
+            codec.encodeRun(run, resentCount);
         }
     }
 
@@ -90,22 +91,45 @@ final class SegmentWriter implements Closeable {
         output.close();
     }
 
-    /** A value equal to an earlier one changes no answer at any cut: it is neither the first nor a new conflict. */
-    private boolean isResent(StoredReading reading) {
-        int slot = (int) (reading.interval - firstInterval);
-        long value = (long) reading.energyWattHours << Integer.SIZE | reading.curtailedSeconds;
-        if (lastDeviceIndexes[slot] == reading.deviceIndex) {
-            return firstValues[slot] == value;
+    /**
+     * Returns how many readings at the start of {@code run} are resent. A value equal to an earlier one changes no answer
+     * at any cut: it is neither the first nor a new conflict.
+     */
+    private int recordFirstValues(ReadingRun run) {
+        if (run.deviceIndex != deviceIndex) {
+            deviceIndex = run.deviceIndex;
+            Arrays.fill(firstCurtailedSeconds, startSlot, Math.max(startSlot, endSlot), NO_VALUE);
+            startSlot = firstWattHours.length;
+            endSlot = 0;
         }
-        lastDeviceIndexes[slot] = reading.deviceIndex;
-        firstValues[slot] = value;
-        return false;
+        int firstSlot = (int) (run.firstInterval - firstInterval);
+        boolean mayOverlap = firstSlot < endSlot && firstSlot + run.readingCount > startSlot;
+        startSlot = Math.min(startSlot, firstSlot);
+        endSlot = Math.max(endSlot, firstSlot + run.readingCount);
+        if (!mayOverlap) {
+            System.arraycopy(run.energyWattHours, 0, firstWattHours, firstSlot, run.readingCount);
+            Arrays.fill(firstCurtailedSeconds, firstSlot, firstSlot + run.readingCount, run.curtailedSeconds);
+            return 0;
+        }
+        int resentCount = 0;
+        for (int offset = 0; offset < run.readingCount; offset++) {
+            int slot = firstSlot + offset;
+            if (firstCurtailedSeconds[slot] == NO_VALUE) {
+                firstCurtailedSeconds[slot] = run.curtailedSeconds;
+                firstWattHours[slot] = run.energyWattHours[offset];
+            } else if (resentCount == offset
+                    && firstCurtailedSeconds[slot] == run.curtailedSeconds
+                    && firstWattHours[slot] == run.energyWattHours[offset]) {
+                resentCount++;
+            }
+        }
+        return resentCount;
     }
 
     private void finishBlock() {
         ByteWriter block = codec.getOutput();
         if (block.getLength() > 0) {
-            byte[] frame = new byte[(int) Zstd.compressBound(block.getLength())];
+            frame = ByteArrays.grow(frame, (int) Zstd.compressBound(block.getLength()), 0);
             int length = compressor.compressByteArray(frame, 0, frame.length, block.getArray(), 0, block.getLength());
             try {
                 output.write(frame, 0, length);

@@ -123,7 +123,8 @@ public final class DeviceReadings {
         int start = context.toInterval(firstIntervalStartMillis);
         if (hasPendingHistory() && start == pendingHistoryStart && readingCount <= pendingHistoryEnd - start) {
             boolean isEncoded = start == encodedStart && readingCount == encodedCount;
-            long wattHours = isEncoded ? encodedWattHours : sumHistory(start, start + readingCount);
+            long wattHours =
+                    isEncoded ? encodedWattHours : sumWattHours(computeHistory(start, readingCount), readingCount);
             extendRun(start, readingCount, wattHours, false, nowMicros);
             pendingHistoryStart += readingCount;
         } else if (keptCount + readingCount <= metered.getCount() && start == metered.getInterval(keptCount)) {
@@ -212,17 +213,18 @@ public final class DeviceReadings {
         runAcknowledgedMicros = nowMicros;
     }
 
-    /** Returns the energy of the readings that it added to the builder. */
+    /** Adds readings to the empty builder, and returns their energy. */
     private long encodeHistory(int start, int end, int maxCount, int energyOffsetWattHours) {
-        long sum = 0;
-        for (int interval = start; interval < end && context.builder.getReadingCount() < maxCount; interval++) {
-            int wattHours = getHistoryWattHours(interval) + energyOffsetWattHours;
-            if (!context.builder.tryAdd(context.toStartMillis(interval), wattHours, 0, 0, 0)) {
-                break;
-            }
-            sum += wattHours;
+        int count = Math.min(end - start, Math.min(maxCount, ReadingChunk.MAX_READING_COUNT));
+        if (count <= 0) {
+            return 0;
         }
-        return sum;
+        int[] wattHours = computeHistory(start, count);
+        for (int offset = 0; offset < count; offset++) {
+            wattHours[offset] += energyOffsetWattHours;
+        }
+        context.builder.tryAdd(context.toStartMillis(start), wattHours[0], 0, 0, 0);
+        return sumWattHours(wattHours, context.builder.extendRun(wattHours, 1, count));
     }
 
     private void encodeMetered(int fromPosition, int toPosition, int maxCount, int energyOffsetWattHours) {
@@ -234,15 +236,17 @@ public final class DeviceReadings {
         }
     }
 
-    private long sumHistory(int start, int end) {
-        long sum = 0;
-        for (int interval = start; interval < end; interval++) {
-            sum += getHistoryWattHours(interval);
-        }
-        return sum;
+    /** Returns the context's array, which the next call overwrites. */
+    private int[] computeHistory(int start, int count) {
+        appliance.fillHistory(context.toStartMillis(start), context.intervalSeconds, context.historyWattHours, count);
+        return context.historyWattHours;
     }
 
-    private int getHistoryWattHours(int interval) {
-        return appliance.getHistoryWattHours(context.toStartMillis(interval), context.intervalSeconds);
+    private static long sumWattHours(int[] wattHours, int count) {
+        long sum = 0;
+        for (int offset = 0; offset < count; offset++) {
+            sum += wattHours[offset];
+        }
+        return sum;
     }
 }

@@ -10,6 +10,7 @@ public final class ReadingContext {
     final int intervalSeconds;
     final boolean keepsAcknowledgedReadings;
     final ReadingChunk.Builder builder;
+    final int[] historyWattHours = new int[ReadingChunk.MAX_READING_COUNT];
     final Consumer<AcknowledgedReadingsRow> log;
     private final long originMillis;
 
