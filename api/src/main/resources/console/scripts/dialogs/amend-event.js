@@ -102,5 +102,5 @@ function previewHomeCount(context, { scope, start, priority }, targetMw, end) {
 
 /** @param {Api.EventSummary} event */
 function getRestoreWindowMillis(event) {
-  return Date.parse(event.hard_end) - Date.parse(event.end);
+  return event.restore_window_s * 1000;
 }

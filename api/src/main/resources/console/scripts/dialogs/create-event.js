@@ -16,8 +16,6 @@ import { renderEventTimes } from "./event-times.js";
 
 /** @import { Context } from "../core/context.js" */
 
-const MAX_UNMEASURED_FRACTION = 0.1;
-
 /**
  * @param {Context} context
  * @param {Api.EventRequest} request
@@ -61,11 +59,7 @@ export function renderPreviewSummary(context, preview) {
       ["Duration", formatDuration(Date.parse(preview.end) - Date.parse(preview.start))],
     ]),
     renderEventTimes(context, regions.length > 0 ? regions : preview.unreachable_regions, preview),
-    preview.regions.some((quote) => quote.unmeasured_fraction > MAX_UNMEASURED_FRACTION) &&
-      renderCallout(
-        "neutral",
-        "No earlier event has measured part of this forecast, so the capacity may be off by half.",
-      ),
+    preview.capacity_caveat && renderCallout("warning", preview.capacity_caveat),
     preview.shortfall_mw > 0 &&
       renderCallout("warning", `Capacity is ${formatQuantity(preview.shortfall_mw)} MW short of the target.`),
     unreachableRegions && renderCallout("critical", `Cut off, and left out of the event: ${unreachableRegions}.`),

@@ -48,3 +48,11 @@ export async function fetchRowChanges(api, base, version, previous, minimumCount
 export function getVersionPath(manifest) {
   return encodePath`v1/events/${manifest.event_id}/results/regions/${manifest.region}/versions/${manifest.version}`;
 }
+
+/**
+ * @param {Api.ResultVersion[]} versions their numbers have a gap after a restore
+ * @param {string | null} number null for the newest version
+ */
+export function findVersion(versions, number) {
+  return number === null ? versions.at(-1) : versions.find(({ event }) => event.manifest.version === Number(number));
+}

@@ -38,7 +38,7 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   if (isStale) {
     return { tone: "critical", headline: "No current data", detail: "The figures are the last ones received." };
   }
-  // The state and the hard end are those of the newest revision. A pending region follows an older one.
+  // The state is that of the newest revision. A pending region follows an older one.
   if (!isDispatching(event.state) && status.pending_regions.length > 0) {
     return {
       tone: "critical",

@@ -5,7 +5,7 @@ import { html } from "../core/dom.js";
 import { formatConstant, formatNumber } from "../core/format.js";
 import { downloadFile } from "../core/navigation.js";
 import { checkProof } from "../model/proof-check.js";
-import { getVersionPath } from "../model/row-changes.js";
+import { findVersion, getVersionPath } from "../model/row-changes.js";
 import {
   renderBadge,
   renderButton,
@@ -70,7 +70,7 @@ export function createProofPage(context, parameters) {
 async function fetchProof({ api }, eventId, deviceId, versionNumber) {
   /** @type {Api.ResultResponsesVersions} */
   const { versions } = await api.readJson(encodePath`v1/events/${eventId}/results`);
-  const version = versions[Number(versionNumber ?? versions.length) - 1];
+  const version = findVersion(versions, versionNumber);
   if (!version) {
     throw new Error(`Event ${eventId} has no result${versionNumber ? ` version ${versionNumber}` : " yet"}.`);
   }

@@ -6,6 +6,7 @@ import { formatConstant, formatKilowattHours, formatNumber } from "../core/forma
 import { createAddress } from "../core/navigation.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { openFormDialog } from "../dialogs/dialog.js";
+import { findVersion } from "../model/row-changes.js";
 import {
   renderButton,
   renderCallout,
@@ -36,9 +37,10 @@ export function createResultPage(context, parameters) {
   const result = context.createResource(async (previous) => {
     /** @type {Api.ResultResponsesVersions} */
     const { versions } = await context.api.readJson(path);
-    const versionNumber = Number(parameters.get("version") ?? versions.length);
-    const selected = versions[versionNumber - 1];
-    const base = versions[Number(parameters.get("base") ?? versionNumber - 1) - 1];
+    const selected = findVersion(versions, parameters.get("version"));
+    const base = parameters.has("base")
+      ? findVersion(versions, parameters.get("base"))
+      : versions.find(({ event }) => event.hash === selected?.event.manifest.previous_hash);
     const isUnchanged = selected?.event.hash === previous?.selected?.event.hash;
     const differences = isUnchanged
       ? previous?.differences
@@ -74,7 +76,7 @@ export function createResultPage(context, parameters) {
         context.hasRole("dispatcher") && renderButton("Update result…", openRequestDialog),
       ),
       renderResource(result, ({ versions, selected, differences }) => [
-        selected && renderVersion(context, selected, versions.length),
+        selected && renderVersion(context, selected, versions.at(-1)?.event.manifest.version),
         renderPanel("Versions", renderVersions(context, versions, selected)),
         differences?.renderDifferences(),
       ]),
@@ -85,15 +87,15 @@ export function createResultPage(context, parameters) {
 /**
  * @param {Context} context
  * @param {Api.ResultVersion} version
- * @param {number} versionCount
+ * @param {number | undefined} newestNumber
  */
-function renderVersion(context, { event: { manifest }, regions }, versionCount) {
+function renderVersion(context, { event: { manifest }, regions }, newestNumber) {
   const { totals } = manifest;
   const flags = Object.entries(totals.flag_counts).map(
     ([flag, count]) => `${formatConstant(flag)} ${formatNumber(count)}`,
   );
   return renderPanel(
-    `Version ${manifest.version} of ${versionCount}`,
+    `Version ${manifest.version} of ${newestNumber}`,
     [
       manifest.missing_regions.length > 0 &&
         renderCallout("critical", `These totals lack ${manifest.missing_regions.join(", ")}.`),

@@ -25,6 +25,13 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     }
 
     @Override
+    public int getMinVersion(String eventId) {
+        return replica.readState(state -> state.getEvents().findEvent(eventId))
+                .orElseThrow()
+                .getMinResultVersion();
+    }
+
+    @Override
     public Optional<List<String>> findRegions(String eventId) {
         return replica.readState(state -> state.getEvents().findEvent(eventId))
                 .map(event -> event.getSharesMap().keySet().stream().sorted().toList());

@@ -3,11 +3,13 @@ package io.gridshed.api.operator;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an event would do if it were created now. Nothing is reserved.
  *
  * @param capacityMw what the reachable regions can hold for the whole event
+ * @param capacityCaveat present if earlier events have not measured enough of the forecast to rely on it
  * @param deviceCount the devices needed at the start
  * @param homeCount an estimate of the homes of those devices
  * @param warnings reasons for which creating the event needs {@code confirm}
@@ -18,6 +20,7 @@ public record EventPreview(
         Instant end,
         Instant hardEnd,
         double capacityMw,
+        @Nullable String capacityCaveat,
         double shortfallMw,
         long deviceCount,
         long homeCount,

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What operators have asked of an event.
  *
- * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. No device is curtailed after it,
- *     except in a region where this revision is pending.
+ * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. While a region lacks this
+ *     revision, it is no earlier than the hard end that the region follows. An offline device stops at its expiry.
  * @param sharesMw each region's part of the target
  */
 public record EventSummary(
@@ -21,5 +21,6 @@ public record EventSummary(
         Instant start,
         Instant end,
         Instant hardEnd,
+        long restoreWindowS,
         int priority,
         Map<String, Double> sharesMw) {}

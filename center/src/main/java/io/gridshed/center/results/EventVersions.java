@@ -120,7 +120,9 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         EventManifest manifest = new EventManifest(
                 Manifest.FORMAT_VERSION,
                 eventId,
-                previous == null ? 1 : previous.event().manifest().version() + 1,
+                Math.max(
+                        log.getMinVersion(eventId),
+                        previous == null ? 1 : previous.event().manifest().version() + 1),
                 previous == null ? "" : previous.event().hash(),
                 stage,
                 reason,

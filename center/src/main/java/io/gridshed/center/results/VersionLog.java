@@ -13,6 +13,9 @@ public interface VersionLog {
 
     boolean isLeader();
 
+    /** Returns the lowest number that a new version of an accepted event may have. A restore raises it. */
+    int getMinVersion(String eventId);
+
     /** Returns the regions of an accepted event. */
     Optional<List<String>> findRegions(String eventId);
 }

@@ -4,6 +4,8 @@ import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.AuditLog;
+import io.gridshed.core.center.proto.AuditRecord;
 
 /** Reads the audit log, and records actions whose state is kept elsewhere. */
 public final class AuditService {
@@ -18,12 +20,22 @@ public final class AuditService {
         new RequestRunner(replica).recordAction(principal, action, arguments);
     }
 
+    /** The cursor is the sequence of the last record that was read, which a restore may have lost. */
     public Page<AuditEntry> listEntries(PageRequest page, boolean isNewestFirst) {
-        return replica.readCurrentState(state -> page.readLog(
-                state.getAuditLog().getLastSequence(),
-                isNewestFirst,
-                (afterSequence, maxCount) -> state.getAuditLog().listRecords(afterSequence, maxCount).stream()
-                        .map(AuditEntry::fromRecord)
-                        .toList()));
+        long cursor = page.getNumericCursor(isNewestFirst ? Long.MAX_VALUE : 0);
+        return replica.readCurrentState(state -> {
+            AuditLog log = state.getAuditLog();
+            long position = isNewestFirst ? log.countRecordsUpTo(cursor - 1) + 1L : log.countRecordsUpTo(cursor);
+            Page<AuditRecord> records = new PageRequest(Long.toString(position), page.limit())
+                    .readLog(
+                            log.getRecordCount(),
+                            isNewestFirst,
+                            (startIndex, maxCount) -> log.listRecords(Math.toIntExact(startIndex), maxCount));
+            return new Page<>(
+                    records.items().stream().map(AuditEntry::fromRecord).toList(),
+                    records.nextCursor() == null
+                            ? null
+                            : Long.toString(records.items().getLast().getSequence()));
+        });
     }
 }

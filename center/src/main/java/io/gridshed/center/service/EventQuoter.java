@@ -42,6 +42,8 @@ import java.util.TreeSet;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
 public final class EventQuoter {
+    private static final double MAX_UNMEASURED_FRACTION = 0.1;
+
     private final ClusterConfig config;
     private final CenterSettings settings;
     private final CenterReplica replica;
@@ -103,6 +105,9 @@ public final class EventQuoter {
                 Instant.ofEpochMilli(draft.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(draft)),
                 RegionViews.toMegawatts(sustainedWatts),
+                regions.stream().anyMatch(region -> region.unmeasuredFraction() > MAX_UNMEASURED_FRACTION)
+                        ? "No earlier event has measured part of this forecast, so the capacity may be off by half."
+                        : null,
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),

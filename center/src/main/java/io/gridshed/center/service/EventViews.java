@@ -32,6 +32,7 @@ final class EventViews {
                 Instant.ofEpochMilli(event.getStartMillis()),
                 Instant.ofEpochMilli(event.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
+                event.getRestoreWindowMillis() / 1000,
                 event.getPriority(),
                 new TreeMap<>(Maps.transformValues(
                         event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))));
@@ -77,7 +78,7 @@ final class EventViews {
         return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
     }
 
-    /** Includes an event whose devices are still returning over the ramp of a cancel. */
+    /** Includes an event whose devices are still returning over the ramp of a cancel, or whose cancel is pending. */
     static boolean isUnfinished(EventRecord event, long nowMillis) {
         boolean isCancelledInEveryRegion =
                 !event.getIsCancelled() && getState(event, nowMillis) == EventState.CANCELLED;

@@ -16,14 +16,13 @@ final class EventText {
     private static final DateTimeFormatter LOCAL_TIME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm z", Locale.ENGLISH);
 
-    private static final double MAXIMUM_UNMEASURED_FRACTION = 0.1;
-
     private EventText() {}
 
     static void printPreview(EventPreview preview, PrintWriter out) {
         TextTable.ofFields()
                 .addField("Target (MW)", preview.targetMw())
                 .addField("Capacity (MW)", preview.capacityMw())
+                .addField("UNCERTAIN", preview.capacityCaveat())
                 .addField("SHORTFALL (MW)", preview.shortfallMw() > 0 ? preview.shortfallMw() : null)
                 .addField("Devices needed", preview.deviceCount())
                 .addField("Start", preview.start())
@@ -46,10 +45,6 @@ final class EventText {
                     region.hourlyCapacityMw());
         }
         table.printTable(out);
-        if (preview.regions().stream().anyMatch(region -> region.unmeasuredFraction() > MAXIMUM_UNMEASURED_FRACTION)) {
-            out.println();
-            out.println("No earlier event has measured part of this forecast, so the capacity may be off by half.");
-        }
     }
 
     static void printStatus(EventStatus status, PrintWriter out) {

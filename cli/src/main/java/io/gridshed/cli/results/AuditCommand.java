@@ -79,7 +79,7 @@ final class AuditCommand implements Callable<Integer> {
             throws IOException {
         EventManifest newest =
                 new ExportAudit(new ExportLayout(path), scope, publicKey, progressOutput).auditExport(expectedHash);
-        return "PASSED: event %s, %d signed versions; the rows of %s were %s.%n%s%s"
+        return "PASSED: event %s, signed versions up to %d; the rows of %s were %s.%n%s%s"
                 .formatted(
                         newest.eventId(),
                         newest.version(),

@@ -53,7 +53,7 @@ final class DiffCommand extends OperatorCommand {
         VersionHistory history = VersionHistory.fetchHistory(new ResultsClient(client), eventId);
         ResultVersion later = history.getVersion(laterOption);
         EventManifest manifest = later.event().manifest();
-        int earlierNumber = earlierOption == null ? manifest.version() - 1 : earlierOption;
+        int earlierNumber = earlierOption == null ? history.getPreviousNumber(manifest.version()) : earlierOption;
         checkInput(
                 earlierNumber >= 0 && earlierNumber <= manifest.version(),
                 "--from=%d must be from 0 to the later version, %d".formatted(earlierNumber, manifest.version()));

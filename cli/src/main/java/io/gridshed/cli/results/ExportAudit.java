@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Audits an export with nothing but the public key and the expected newest hash. The first defect is an {@link
@@ -35,17 +36,17 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
     /** Returns the newest manifest. */
     EventManifest auditExport(String expectedNewestHash) throws IOException {
         List<PublishedManifest<EventManifest>> versions =
-                readChain(layout::getVersionDirectory, findNewestVersion(), EventManifest.class);
+                readChain(layout::getVersionDirectory, listVersionNumbers(), EventManifest.class);
         PublishedManifest<EventManifest> newest = versions.getLast();
         if (!newest.hash().equals(expectedNewestHash)) {
             boolean isOutdated =
                     versions.stream().anyMatch(version -> version.hash().equals(expectedNewestHash));
             throw new AuditFinding(
-                    layout.getVersionDirectory(versions.size() + (isOutdated ? 0 : 1)),
+                    layout.getVersionDirectory(newest.manifest().version() + (isOutdated ? 0 : 1)),
                     isOutdated
                             ? "the export continues after the version with the expected newest hash"
                             : "the version is missing: the export ends with version %d, whose hash %s is not the expected one"
-                                    .formatted(versions.size(), newest.hash()));
+                                    .formatted(newest.manifest().version(), newest.hash()));
         }
         Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains = new HashMap<>();
         for (RegionReference region : newest.manifest().regions()) {
@@ -53,7 +54,7 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
                     region.region(),
                     readChain(
                             version -> layout.getRegionalDirectory(region.region(), version),
-                            region.version(),
+                            IntStream.rangeClosed(1, region.version()).boxed().toList(),
                             RegionalManifest.class));
         }
         versions.forEach(version -> checkReferences(version.manifest(), regionalChains));
@@ -85,19 +86,22 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
         }
     }
 
-    private int findNewestVersion() throws IOException {
-        return MoreFiles.listFiles(layout.directory()).stream()
+    /** Returns the center's versions, whose numbers have a gap after a restore. An export has at least one. */
+    private List<Integer> listVersionNumbers() throws IOException {
+        List<Integer> numbers = MoreFiles.listFiles(layout.directory()).stream()
                 .map(entry -> entry.getFileName().toString())
                 .filter(name -> name.startsWith(ExportLayout.VERSION_PREFIX))
                 .map(name -> Ints.tryParse(name.substring(ExportLayout.VERSION_PREFIX.length())))
                 .filter(Objects::nonNull)
-                .reduce(1, Math::max);
+                .sorted()
+                .toList();
+        return numbers.isEmpty() ? List.of(1) : numbers;
     }
 
     private <M extends Manifest> List<PublishedManifest<M>> readChain(
-            IntFunction<Path> getDirectory, int versionCount, Class<M> type) throws IOException {
+            IntFunction<Path> getDirectory, List<Integer> numbers, Class<M> type) throws IOException {
         List<PublishedManifest<M>> chain = new ArrayList<>();
-        for (int version = 1; version <= versionCount; version++) {
+        for (int version : numbers) {
             Path directory = getDirectory.apply(version);
             if (!Files.isDirectory(directory)) {
                 throw new AuditFinding(directory, "the version is missing");
@@ -108,6 +112,14 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
                     HexFormat.of().formatHex(readFile(directory.resolve(ExportLayout.SIGNATURE_FILE))));
             PublishedManifest<M> published = authenticateManifest(file, signed, publicKey, type);
             String previousHash = chain.isEmpty() ? "" : chain.getLast().hash();
+            int previousNumber =
+                    chain.isEmpty() ? 0 : chain.getLast().manifest().version();
+            if (version > previousNumber + 1
+                    && !published.manifest().previousHash().equals(previousHash)) {
+                throw new AuditFinding(
+                        getDirectory.apply(previousNumber + 1),
+                        "the version is missing, or a later one before version " + version);
+            }
             if (published.manifest().version() != version
                     || !published.manifest().previousHash().equals(previousHash)) {
                 throw new AuditFinding(

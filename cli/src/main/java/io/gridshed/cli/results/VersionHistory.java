@@ -2,6 +2,7 @@ package io.gridshed.cli.results;
 
 import static io.gridshed.api.operator.Checks.checkInput;
 
+import com.google.common.collect.Lists;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.core.results.EventManifest.RegionReference;
@@ -31,10 +32,20 @@ record VersionHistory(ResultsClient client, String eventId, List<ResultVersion> 
         if (number == null) {
             return versions.getLast();
         }
+        int index = listNumbers().indexOf(number);
         checkInput(
-                number >= 1 && number <= versions.size(),
-                "event_id=%s has no version %d; its versions are 1 to %d".formatted(eventId, number, versions.size()));
-        return versions.get(number - 1);
+                index >= 0,
+                "event_id=%s has no version %d; its versions are %s".formatted(eventId, number, listNumbers()));
+        return versions.get(index);
+    }
+
+    /** Returns the number of the version before {@code number}, or 0 if there is none. */
+    int getPreviousNumber(int number) {
+        return listNumbers().stream().filter(other -> other < number).reduce(0, Math::max);
+    }
+
+    private List<Integer> listNumbers() {
+        return Lists.transform(versions, version -> version.event().manifest().version());
     }
 
     /** Streams the devices that differ between two versions. An {@code earlierNumber} of 0 stands for no version. */

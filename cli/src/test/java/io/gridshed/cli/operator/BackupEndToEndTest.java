@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,12 +34,14 @@ class BackupEndToEndTest {
             cluster = started;
             backup = directory.resolve("backup");
             importDevices("early,north,battery,5\nmoved,north,battery,5\n");
-            String savedHash = publishResult("saved");
+            String savedHash = publishResult("saved", "north");
+            publishResult("restated", "south");
             assertThat(cluster.runCli("backup create", backup).exitStatus()).isZero();
             importDevices("late,north,battery,5\n");
             cluster.runForJson("device move moved --to south");
             cluster.runForJson("device exempt early --reason later");
-            String lostHash = publishResult("lost");
+            String lostHash = publishResult("lost", "north");
+            cluster.runForJson("results request restated --method average_10");
 
             checkRefusals();
             restoreCell(savedHash, lostHash);
@@ -87,9 +90,12 @@ class BackupEndToEndTest {
         JsonNode token = cluster.runForJson("token create later --role viewer");
         Path tokenFile = Files.writeString(
                 directory.resolve("later.token"), token.get("token").asText());
+        JsonNode lostAuditLog = cluster.runForJson("audit list");
         eraseSite("center");
         restoreSites("center");
         cluster.awaitRegions();
+        checkAuditSequencesAreNew(lostAuditLog);
+        checkResultVersionIsNew();
 
         assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
                 .containsExactly("later");
@@ -100,6 +106,38 @@ class BackupEndToEndTest {
         cluster.runForJson("device exempt late --reason after-restore");
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> getRegion("north").get("exempt_count").asInt() == 2);
+    }
+
+    private void checkAuditSequencesAreNew(JsonNode lostAuditLog) throws IOException {
+        List<JsonNode> lostRecords = lostAuditLog.findParents("sequence");
+        assertThat(cluster.runForJson("audit list").findParents("sequence"))
+                .filteredOn(record -> !lostRecords.contains(record))
+                .isNotEmpty()
+                .map(record -> record.get("sequence").asText())
+                .doesNotContainAnyElementsOf(lostAuditLog.findValuesAsText("sequence"));
+    }
+
+    /** The center had listed version 2 of this event, which the backup lacks. */
+    private void checkResultVersionIsNew() throws IOException {
+        JsonNode version = cluster.runForJson("results request restated");
+        assertThat(version.at("/event/manifest/version").asInt()).isGreaterThan(2);
+        assertThat(cluster.runCli("results diff restated").err()).startsWith("Version 1 to ");
+        Path export = directory.resolve("export-2");
+        cluster.runForJson("results export restated --output", export);
+        assertThat(Main.createCommandLine()
+                        .setOut(new PrintWriter(new StringWriter()))
+                        .execute(
+                                "results",
+                                "audit",
+                                export.toString(),
+                                "--newest-hash",
+                                version.at("/event/hash").asText(),
+                                "--public-key",
+                                cluster.directory
+                                        .getSecrets()
+                                        .getResultsPublicKeyFile()
+                                        .toString()))
+                .isZero();
     }
 
     private void restoreEverything(String savedHash) throws IOException {
@@ -171,8 +209,9 @@ class BackupEndToEndTest {
         assertThat(cluster.runCli("device import", file).exitStatus()).isZero();
     }
 
-    private String publishResult(String eventId) throws IOException {
-        cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --region north --event-id", eventId);
+    private String publishResult(String eventId, String region) throws IOException {
+        cluster.runForJson(
+                "event create --target-mw 1 --duration 1h --confirm --event-id", eventId, "--region", region);
         cluster.runForJson("event cancel", eventId);
         return requestResult(eventId);
     }

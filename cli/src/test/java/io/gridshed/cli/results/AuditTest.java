@@ -69,7 +69,7 @@ class AuditTest {
 
     @Test
     void passesAnUnchangedExportWhoseTextIsNoFormula() throws IOException {
-        assertThat(runAudit(export).getSuccessfulOutput()).startsWith("PASSED: event E1, 3 signed versions");
+        assertThat(runAudit(export).getSuccessfulOutput()).startsWith("PASSED: event E1, signed versions up to 3");
         assertThat(Files.readString(export.resolve("totals.csv")))
                 .contains("region,south,,8,8000,", "device_type,,thermostat,16,", "feeder,south,'=A1,4,4000,");
         assertThat(Files.readString(export.resolve("regions/north/version-3/rows.csv")))

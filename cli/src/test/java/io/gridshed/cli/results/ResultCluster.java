@@ -181,6 +181,11 @@ final class ResultCluster implements AutoCloseable {
         }
 
         @Override
+        public int getMinVersion(String eventId) {
+            return 1;
+        }
+
+        @Override
         public Optional<List<String>> findRegions(String eventId) {
             return Optional.of(regionNames).filter(_ -> eventId.startsWith("E"));
         }

@@ -3,9 +3,11 @@ package io.gridshed.core.center;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.center.proto.AuditRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,14 +18,18 @@ public final class AuditLog {
 
     AuditLog() {}
 
-    /** Returns 0 if the log is empty. */
-    public long getLastSequence() {
+    public int getRecordCount() {
         return records.size();
     }
 
-    /** Returns up to {@code maxCount} records that follow {@code afterSequence}, oldest first. */
-    public List<AuditRecord> listRecords(long afterSequence, int maxCount) {
-        int startIndex = (int) Math.min(afterSequence, records.size());
+    /** Returns the number of records whose sequence is at most {@code sequence}. */
+    public int countRecordsUpTo(long sequence) {
+        int index = Collections.binarySearch(Lists.transform(records, AuditRecord::getSequence), sequence);
+        return index >= 0 ? index + 1 : -index - 1;
+    }
+
+    /** Returns up to {@code maxCount} records from {@code startIndex} on, oldest first. */
+    public List<AuditRecord> listRecords(int startIndex, int maxCount) {
         return List.copyOf(records.subList(startIndex, (int) Math.min((long) startIndex + maxCount, records.size())));
     }
 
@@ -55,8 +61,10 @@ public final class AuditLog {
                         && record.getSite().equals(action.getSite()));
     }
 
+    /** Gives {@code record} the next sequence, unless it has a higher one. */
     void appendRecord(AuditRecord.Builder record) {
-        record.setSequence(records.size() + 1L);
+        record.setSequence(Math.max(
+                record.getSequence(), records.isEmpty() ? 1 : records.getLast().getSequence() + 1));
         String previousHash = records.isEmpty() ? "" : records.getLast().getHash();
         records.add(record.setHash(computeHash(previousHash, record.build())).build());
     }

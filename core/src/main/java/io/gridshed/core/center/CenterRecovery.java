@@ -20,6 +20,7 @@ import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,6 +42,9 @@ import java.util.stream.Stream;
  */
 final class CenterRecovery {
     static final String PRINCIPAL = "restore";
+
+    /** Counted from here, the time in seconds fits a result version until 2088. */
+    private static final Instant VERSION_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
 
     private final CenterState center;
     private final Enrollment enrollment;
@@ -84,6 +88,16 @@ final class CenterRecovery {
         mergeRestrictions(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
+        skipLostResultVersions();
+    }
+
+    /** The time in seconds exceeds every lost version, because an event gets far fewer than one version per second. */
+    private void skipLostResultVersions() {
+        int minVersion = Math.toIntExact(Math.max(0, nowMillis / 1000 - VERSION_ORIGIN.getEpochSecond()));
+        for (EventRecord event : center.getEvents().listEvents()) {
+            center.getEvents()
+                    .putEvent(event.toBuilder().setMinResultVersion(minVersion).build());
+        }
     }
 
     private Cell describeCell(String region, RegionStateMachine state) {

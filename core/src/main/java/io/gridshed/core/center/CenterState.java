@@ -113,7 +113,7 @@ public final class CenterState {
             case EXTENSION -> {
                 return extension.applyEntry(entry.getExtension().toByteArray());
             }
-            case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered());
+            case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
@@ -180,12 +180,13 @@ public final class CenterState {
      * Brings the state of a backup up to date with the regions' cells, before a new log starts from it.
      *
      * @param cellStates by region: the present state of each surviving cell, and the backup of each lost one
-     * @param nowMillis the present time, above which the new epochs and sequences lie
+     * @param nowMillis the present time, from which the new epochs, sequences and result versions derive
      */
     public void recoverFromCells(Map<String, RegionStateMachine> cellStates, long nowMillis, String auditDetail) {
         cellStates.keySet().forEach(this::addRegion);
         new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates);
         auditLog.appendRecord(AuditRecord.newBuilder()
+                .setSequence(nowMillis)
                 .setTimeMillis(nowMillis)
                 .setSite(CENTER_SITE)
                 .setPrincipal(CenterRecovery.PRINCIPAL)
@@ -290,9 +291,9 @@ public final class CenterState {
         return Decisions.acceptForRegions(List.of(region));
     }
 
-    private void recordEventDelivery(EventDelivered delivery) {
+    private void recordEventDelivery(EventDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
-            events.recordDelivery(delivery);
+            events.recordDelivery(delivery, nowMillis);
         }
     }
 

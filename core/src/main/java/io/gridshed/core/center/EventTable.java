@@ -62,11 +62,18 @@ public final class EventTable {
         return deliveries;
     }
 
-    /** Returns the time after which no device is curtailed, provided that a cancel has been delivered. */
+    /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
     public static long getHardEndMillis(EventRecord event) {
+        return event.getSharesMap().values().stream()
+                .mapToLong(Share::getHardEndMillis)
+                .reduce(computeHardEndMillis(event, event.getCancelMillis()), Math::max);
+    }
+
+    /** Returns the hard end of the newest revision, in a region that got it at {@code deliveryMillis}. */
+    private static long computeHardEndMillis(EventRecord event, long deliveryMillis) {
         long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
         return event.getIsCancelled()
-                ? Math.min(hardEndMillis, event.getCancelMillis() + event.getCancelRampMillis())
+                ? Math.min(hardEndMillis, deliveryMillis + event.getCancelRampMillis())
                 : hardEndMillis;
     }
 
@@ -174,7 +181,7 @@ public final class EventTable {
         long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
         long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
         RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
-                .forEach((region, watts) -> reviseShare(event, region, watts));
+                .forEach((region, watts) -> reviseShare(current, event, region, watts));
         return Decision.newBuilder().addEvents(putEvent(event.build())).build();
     }
 
@@ -208,15 +215,26 @@ public final class EventTable {
             return;
         }
         EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
-        changes.forEach((region, watts) -> reviseShare(event, region, watts));
+        changes.forEach((region, watts) -> reviseShare(current, event, region, watts));
         putEvent(event.build());
     }
 
-    void recordDelivery(EventDelivered delivery) {
+    void recordDelivery(EventDelivered delivery, long nowMillis) {
+        EventRecord event = events.get(delivery.getEventId());
+        if (event == null) {
+            return;
+        }
+        // A region follows a cancel even where it accepts no further revision.
+        int effectiveRevision =
+                event.getIsCancelled() ? delivery.getDeliveredRevision() : delivery.getAppliedRevision();
         updateShare(
                 delivery.getEventId(),
                 delivery.getRegion(),
                 share -> share.toBuilder()
+                        .setHardEndMillis(
+                                isUndelivered(share) && effectiveRevision >= share.getRevision()
+                                        ? Math.min(share.getHardEndMillis(), computeHardEndMillis(event, nowMillis))
+                                        : share.getHardEndMillis())
                         .setDeliveredRevision(Math.max(share.getDeliveredRevision(), delivery.getDeliveredRevision()))
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
@@ -282,16 +300,20 @@ public final class EventTable {
         EventRecord.Builder event = current.toBuilder()
                 .setRevision(current.getRevision() + 1)
                 .setIsCancelled(true)
-                .setCancelMillis(nowMillis)
+                .setCancelMillis(current.getIsCancelled() ? current.getCancelMillis() : nowMillis)
                 .setCancelRampMillis(rampMillis);
-        current.getSharesMap().forEach((region, share) -> reviseShare(event, region, share.getWatts()));
+        current.getSharesMap().forEach((region, share) -> reviseShare(current, event, region, share.getWatts()));
         return putEvent(event.build());
     }
 
-    private static void reviseShare(EventRecord.Builder event, String region, long watts) {
+    private static void reviseShare(EventRecord current, EventRecord.Builder event, String region, long watts) {
+        Share share = current.getSharesOrThrow(region);
+        long hardEndMillis =
+                Math.max(share.getHardEndMillis(), computeHardEndMillis(current, current.getCancelMillis()));
         event.putShares(
                 region,
-                event.getSharesOrThrow(region).toBuilder()
+                share.toBuilder()
+                        .setHardEndMillis(hardEndMillis)
                         .setWatts(watts)
                         .setRevision(event.getRevision())
                         .build());

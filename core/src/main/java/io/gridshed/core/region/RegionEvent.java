@@ -71,6 +71,14 @@ public record RegionEvent(
         return revisions.getLast().cancelMillis();
     }
 
+    /** Returns the end of the restore window or, if that is earlier, of a cancel's ramp. */
+    public long getHardEndMillis() {
+        return revisions.stream()
+                .filter(revision -> revision.spec().getIsCancelled())
+                .mapToLong(revision -> revision.timeMillis() + revision.spec().getCancelRampMillis())
+                .reduce(getSpec().getEndMillis() + getSpec().getRestoreWindowMillis(), Math::min);
+    }
+
     public boolean isCancelledLocally() {
         return revisions.getLast().isCancelledLocally();
     }

@@ -11,10 +11,10 @@ public sealed interface Manifest permits RegionalManifest, EventManifest {
 
     String eventId();
 
-    /** Returns the position in the chain, from 1. */
+    /** Returns the number in the chain, from 1. A restore of the center leaves a gap in the center's chain. */
     int version();
 
-    /** Returns the hash of the preceding manifest, or the empty string in version 1. */
+    /** Returns the hash of the preceding manifest, or the empty string in the first version. */
     String previousHash();
 
     ResultStage stage();

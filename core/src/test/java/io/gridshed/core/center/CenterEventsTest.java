@@ -89,6 +89,44 @@ class CenterEventsTest {
     }
 
     @Test
+    void keepsTheHardEndUntilEveryRegionHasTheCancel() {
+        long plannedEndMillis = center.nowMillis + HOUR_MILLIS;
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+
+        cancelEvent(60_000);
+        center.deliverEvents("north");
+        assertThat(getHardEndMillis()).isEqualTo(plannedEndMillis);
+        center.nowMillis += 600_000;
+        center.deliverEvents("south");
+        long rampEndMillis = center.nowMillis + 60_000;
+        assertThat(getHardEndMillis()).isEqualTo(rampEndMillis);
+
+        center.nowMillis += 600_000;
+        cancelEvent(0);
+        center.deliverEvents("north", "south");
+        assertThat(getHardEndMillis()).isEqualTo(rampEndMillis);
+        assertThat(center.getCell("south").findEvent("E1").orElseThrow().getHardEndMillis())
+                .isEqualTo(rampEndMillis);
+    }
+
+    @Test
+    void keepsTheLatestHardEndThatARegionMayHaveReceived() {
+        long startMillis = center.nowMillis;
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+
+        for (long endMillis : List.of(startMillis + 2 * HOUR_MILLIS, startMillis + 60_000)) {
+            center.submitRequest(OperatorRequest.newBuilder()
+                    .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setEndMillis(endMillis)));
+        }
+        center.deliverEvents("north");
+        assertThat(getHardEndMillis()).isEqualTo(startMillis + 2 * HOUR_MILLIS);
+        center.deliverEvents("south");
+        assertThat(getHardEndMillis()).isEqualTo(startMillis + 60_000);
+    }
+
+    @Test
     void letsASecondCancelShortenTheRampButNotLengthenIt() {
         submitCreation(createEvent(100));
         cancelEvent(60_000);
@@ -240,6 +278,11 @@ class CenterEventsTest {
                         .setBaseRevision(baseRevision)
                         .putShareWatts("north", northWatts)
                         .putShareWatts("south", southWatts)));
+    }
+
+    private long getHardEndMillis() {
+        return EventTable.getHardEndMillis(
+                center.state.getEvents().findEvent("E1").orElseThrow());
     }
 
     private Map<String, Long> getShares() {

@@ -270,7 +270,8 @@ public final class LocalOperations {
                 shareMw,
                 Instant.ofEpochMilli(spec.getStartMillis()),
                 Instant.ofEpochMilli(spec.getEndMillis()),
-                Instant.ofEpochMilli(spec.getEndMillis() + spec.getRestoreWindowMillis()),
+                Instant.ofEpochMilli(event.getHardEndMillis()),
+                spec.getRestoreWindowMillis() / 1000,
                 spec.getPriority(),
                 Map.of(region, shareMw));
     }
