@@ -31,6 +31,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC transport of Ratis, with the vote filter and the append serializer between it and the Raft server. */
@@ -41,6 +42,7 @@ final class GuardedTransport implements ServerFactory {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final AppendSerializer serializer = new AppendSerializer();
+    private volatile Timestamp leaderContactTime = Timestamp.currentTime();
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
     /** Gives {@link FollowerAppender} the concrete class that its superclass requires. */
@@ -79,6 +81,11 @@ final class GuardedTransport implements ServerFactory {
             directory.fenceTerm(term);
             return CompletableFuture.completedFuture(true);
         });
+    }
+
+    /** Returns when the last append request arrived, heartbeats included. */
+    Timestamp getLeaderContactTime() {
+        return leaderContactTime;
     }
 
     /** Returns one appender per follower while this replica leads. */
@@ -143,6 +150,7 @@ final class GuardedTransport implements ServerFactory {
         if (request.getLeaderTerm() < minimumTerm) {
             return CompletableFuture.completedFuture(createHigherTermReply(request, minimumTerm));
         }
+        leaderContactTime = Timestamp.currentTime();
         AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(server, request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)

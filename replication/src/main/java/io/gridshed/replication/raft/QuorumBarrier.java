@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * the highest one in a majority of replies. Every committed entry is on a majority, so it cannot be missed. The round
  * needs no leader and no disk write, and never relies on a belief in leadership.
  *
+ * <p>A round first asks only the voters that formed the previous majority, which halves its messages, and the others
+ * after {@link #HEDGE_DELAY}.
+ *
  * <p>A call joins the next round, never the running one, whose replies may predate the call. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the round's result.
@@ -30,6 +35,10 @@ final class QuorumBarrier {
     private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(20);
+
+    /** One round in this many asks every voter at once, which keeps all connections open and finds the fastest voters. */
+    private static final int FULL_ROUND_PERIOD = 16;
 
     private final LogOptions options;
     private final LocalReplica replica;
@@ -38,6 +47,8 @@ final class QuorumBarrier {
     private final ScheduledExecutorService executor;
     private @Nullable CompletableFuture<Long> nextRound;
     private boolean isRoundRunning;
+    private final AtomicLong quorumReadCount = new AtomicLong();
+    private volatile Set<String> majorityNodeIds = Set.of();
     private volatile Timestamp roundStartTime = Timestamp.currentTime();
 
     QuorumBarrier(
@@ -130,10 +141,22 @@ final class QuorumBarrier {
                 .toList();
         var tally = new Tally(voterSets, others.size() + 1);
         tally.addStatus(localStatus);
+        Set<String> preferredNodeIds = majorityNodeIds;
+        boolean isFullRound = quorumReadCount.getAndIncrement() % FULL_ROUND_PERIOD == 0 || preferredNodeIds.isEmpty();
         for (LogPeer peer : others) {
-            peers.getStatus(peer).whenComplete((status, _) -> tally.addStatus(status));
+            Runnable request = () -> {
+                if (isFullRound || !tally.highestEntry.isDone()) {
+                    peers.getStatus(peer).whenComplete((status, _) -> tally.addStatus(status));
+                }
+            };
+            if (isFullRound || preferredNodeIds.contains(peer.nodeId())) {
+                request.run();
+            } else {
+                scheduleTask(request, HEDGE_DELAY);
+            }
         }
-        return tally.highestEntry;
+        return tally.highestEntry.whenComplete(
+                (_, error) -> majorityNodeIds = error == null ? tally.getNodeIds() : Set.of());
     }
 
     private Duration getTimeout() {
@@ -166,6 +189,10 @@ final class QuorumBarrier {
             } else if (outstandingCount == 0) {
                 highestEntry.completeExceptionally(new LogUnavailableException("No majority answered"));
             }
+        }
+
+        synchronized Set<String> getNodeIds() {
+            return Set.copyOf(lastEntries.keySet());
         }
 
         private boolean hasMajority(List<LogPeer> voters) {

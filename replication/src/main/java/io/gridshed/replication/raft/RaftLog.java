@@ -46,7 +46,8 @@ import org.slf4j.LoggerFactory;
 /** A {@link ReplicatedLog} on Apache Ratis. */
 public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(30);
     private static final long NOT_LEADING = -1;
@@ -66,7 +67,7 @@ public final class RaftLog implements ReplicatedLog {
     private final LocalReplica replica;
     private final PeerClient peers;
     private final QuorumBarrier barrier;
-    private final Thread catchUpThread;
+    private final Thread monitorThread;
 
     /** Runs barrier rounds, timeouts and leadership listeners. */
     private final ScheduledThreadPoolExecutor timerThread;
@@ -160,10 +161,10 @@ public final class RaftLog implements ReplicatedLog {
         timerThread = createExecutor(options.groupName() + "-timer");
         senderThread = createExecutor(options.groupName() + "-sender");
         reconnectThread = createExecutor(options.groupName() + "-reconnect");
-        catchUpThread = Thread.ofPlatform()
-                .name(options.groupName() + "-catch-up")
+        monitorThread = Thread.ofPlatform()
+                .name(options.groupName() + "-monitor")
                 .daemon()
-                .unstarted(this::catchUp);
+                .unstarted(this::catchUpAndWatchLeader);
         proposals = new ProposalTracker(options.groupName(), options.tuning().appendTimeout());
         snapshots = new SnapshotStore(directory.getGroupDirectory());
         adapter =
@@ -218,7 +219,7 @@ public final class RaftLog implements ReplicatedLog {
                 () -> transport
                         .getAppenders()
                         .forEach(appender -> appender.reconnectIfSilent(FOLLOWER_SILENCE_TIMEOUT)));
-        catchUpThread.start();
+        monitorThread.start();
     }
 
     @Override
@@ -290,7 +291,7 @@ public final class RaftLog implements ReplicatedLog {
                 adapter.requestSnapshot();
                 proposeEntry(null).join();
             }
-            Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
+            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
         }
         try {
             return snapshots.exportTo(exportDirectory);
@@ -302,7 +303,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public synchronized void close() {
         stopLog();
-        catchUpThread.interrupt();
+        monitorThread.interrupt();
         peers.close();
         // RaftServer.close would release the directory only in the background.
         replica.close();
@@ -312,8 +313,8 @@ public final class RaftLog implements ReplicatedLog {
             LOG.warn("Cannot close log {}", options.groupName(), e);
         }
         List.of(timerThread, senderThread, reconnectThread).forEach(ThreadPoolExecutor::shutdown);
-        if (catchUpThread.isAlive() && !catchUpThread.equals(Thread.currentThread())) {
-            Uninterruptibles.joinUninterruptibly(catchUpThread);
+        if (monitorThread.isAlive() && !monitorThread.equals(Thread.currentThread())) {
+            Uninterruptibles.joinUninterruptibly(monitorThread);
         }
     }
 
@@ -332,13 +333,14 @@ public final class RaftLog implements ReplicatedLog {
         return transport.fenceTerm(term);
     }
 
-    private void catchUp() {
+    private void catchUpAndWatchLeader() {
         try {
             new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
+            new FailoverTrigger(options, server, replica, transport::getLeaderContactTime).watchLeader();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException e) {
@@ -361,13 +363,20 @@ public final class RaftLog implements ReplicatedLog {
     private void sendProposals() {
         isSendScheduled.set(false);
         long term = replica.getInfo().getCurrentTerm();
-        replica.findLeader()
-                .ifPresent(leader -> proposals.sendQueued(
-                        term,
-                        leader.nodeId().equals(options.nodeId())
-                                ? replica::proposeEntry
-                                : entry -> peers.proposeEntry(
-                                        leader, entry, options.tuning().appendTimeout())));
+        replica.findLeader().ifPresent(leader -> proposals.sendQueued(term, entry -> sendProposal(leader, entry)));
+    }
+
+    /** A leader refuses entries until it has committed the first of its term, so a refusal is retried soon. */
+    private CompletableFuture<Boolean> sendProposal(LogPeer leader, byte[] entry) {
+        CompletableFuture<Boolean> refusal = leader.nodeId().equals(options.nodeId())
+                ? replica.proposeEntry(entry)
+                : peers.proposeEntry(leader, entry, options.tuning().appendTimeout());
+        return refusal.thenApply(isRefused -> {
+            if (isRefused) {
+                var _ = senderThread.schedule(this::scheduleSend, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+            }
+            return isRefused;
+        });
     }
 
     private void runTick() {
@@ -392,6 +401,11 @@ public final class RaftLog implements ReplicatedLog {
             // Another node may have led in between, so listeners see the end of every term.
             leadership.setLeader(false);
             leadership.setLeader(term != NOT_LEADING);
+            LOG.debug(
+                    "stage={} log={} term={}",
+                    term == NOT_LEADING ? "following" : "leading",
+                    options.groupName(),
+                    term);
         }
     }
 

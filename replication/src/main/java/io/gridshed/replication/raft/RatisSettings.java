@@ -89,7 +89,9 @@ final class RatisSettings {
         // AppendSerializer replaces this mechanism, which is unsafe and runs on the common fork-join pool.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
-        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("48MB"));
+        // Ratis fills the cache once and keeps it full. Entries that a follower or the state machine needs next stay
+        // anyway.
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5MB"));
         Log.setPurgeGap(properties, 1);
         // StateMachineAdapter takes snapshots off the apply thread.

@@ -1,0 +1,145 @@
+package io.gridshed.replication.raft;
+
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.Timestamp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts an election at a fixed time after the leader's last message, if a majority grants a pre-vote.
+ *
+ * <p>Ratis tests for silence only once per random timeout, so it notices a failure after one to two timeouts, and two
+ * followers can split the vote. Here the followers act in the order of their identifiers. Raft permits an election at
+ * any time, so no safety property depends on this class, and the timer of Ratis remains as the fallback.
+ */
+final class FailoverTrigger {
+    private static final Logger LOG = LoggerFactory.getLogger(FailoverTrigger.class);
+
+    /** The margin above the election timeout, and the delay between two followers, is the timeout divided by this. */
+    private static final int STAGGER_DIVISOR = 5;
+
+    /** Followers have no other traffic on the connections that an election uses, so a pre-vote keeps them open. */
+    private static final Duration CONNECTION_REFRESH_INTERVAL = Duration.ofSeconds(20);
+
+    private final LogOptions options;
+    private final RaftServer server;
+    private final LocalReplica replica;
+    private final Supplier<Timestamp> leaderContactTime;
+    private final Duration electionTimeout;
+    private Timestamp refreshDueTime = Timestamp.currentTime();
+
+    FailoverTrigger(
+            LogOptions options, RaftServer server, LocalReplica replica, Supplier<Timestamp> leaderContactTime) {
+        this.options = options;
+        this.server = server;
+        this.replica = replica;
+        this.leaderContactTime = leaderContactTime;
+        electionTimeout = options.tuning().electionTimeout();
+    }
+
+    /** Runs until the thread is interrupted. Call it once the replica has caught up. */
+    void watchLeader() throws InterruptedException {
+        while (true) {
+            Thread.sleep(checkLeader());
+        }
+    }
+
+    /** Returns the delay until the next call. */
+    private Duration checkLeader() throws InterruptedException {
+        Optional<LogPeer> leader = replica.findLeader();
+        List<LogPeer> voters =
+                replica.getMembers().stream().filter(LogPeer::isVoter).toList();
+        int rank = voters.stream()
+                .filter(voter -> !leader.equals(Optional.of(voter)))
+                .map(LogPeer::nodeId)
+                .toList()
+                .indexOf(options.nodeId());
+        if (leader.isEmpty() || rank < 0) {
+            return electionTimeout;
+        }
+        Duration remaining = electionTimeout
+                .plus(electionTimeout.dividedBy(STAGGER_DIVISOR).multipliedBy(rank + 1L))
+                .minusMillis(leaderContactTime.get().elapsedTimeMs());
+        if (remaining.isPositive()) {
+            if (refreshDueTime.elapsedTimeMs() >= 0) {
+                refreshDueTime = Timestamp.currentTime().addTimeMs(CONNECTION_REFRESH_INTERVAL.toMillis());
+                requestPreVotes(voters);
+            }
+            return remaining;
+        }
+        long staggerMillis = electionTimeout.dividedBy(STAGGER_DIVISOR).toMillis();
+        if (requestPreVotes(voters).tryAcquire(voters.size() / 2, 2 * staggerMillis, TimeUnit.MILLISECONDS)) {
+            startElection(leader.get());
+        }
+        return electionTimeout;
+    }
+
+    /** Returns a semaphore that gets one permit per granted pre-vote. A voter with a live leader grants none. */
+    private Semaphore requestPreVotes(List<LogPeer> voters) {
+        var grants = new Semaphore(0);
+        var status = replica.getStatus();
+        for (LogPeer voter : voters) {
+            if (voter.nodeId().equals(options.nodeId())) {
+                continue;
+            }
+            var request = RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(createHeader(options.nodeId(), voter.nodeId()))
+                    .setPreVote(true)
+                    .setCandidateTerm(status.getTerm())
+                    .setCandidateLastEntry(RatisTypes.getLastEntry(status).toProto())
+                    .build();
+            Thread.ofPlatform().name(options.groupName() + "-pre-vote").daemon().start(() -> {
+                try {
+                    if (server.getServerRpc()
+                            .requestVote(request)
+                            .getServerReply()
+                            .getSuccess()) {
+                        grants.release();
+                    }
+                } catch (IOException | RuntimeException e) {
+                    LOG.debug(
+                            "No pre-vote from node={} in log={}: {}",
+                            voter.nodeId(),
+                            options.groupName(),
+                            e.toString());
+                }
+            });
+        }
+        return grants;
+    }
+
+    /** Ratis refuses the request if {@code silentLeader} has been replaced meanwhile. */
+    private void startElection(LogPeer silentLeader) {
+        LOG.debug("stage=electing log={} silent_leader={}", options.groupName(), silentLeader.nodeId());
+        try {
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(createHeader(silentLeader.nodeId(), options.nodeId()))
+                    .setLeaderLastEntry(
+                            RatisTypes.getLastEntry(replica.getStatus()).toProto())
+                    .build());
+        } catch (IOException e) {
+            LOG.debug("Cannot start an election in log={}", options.groupName(), e);
+        }
+    }
+
+    private RaftRpcRequestProto.Builder createHeader(String senderId, String recipientId) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(options.groupName())))
+                .setRequestorId(RaftPeerId.valueOf(senderId).toByteString())
+                .setReplyId(RaftPeerId.valueOf(recipientId).toByteString());
+    }
+}
