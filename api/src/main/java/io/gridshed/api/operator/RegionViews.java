@@ -48,14 +48,17 @@ public final class RegionViews {
         RoundMeasurement measurement = status.getLastRound().getMeasurement();
         // Rounds stop with the event, so the last measurement describes the present only while the event runs.
         boolean isLive = status.hasLastRound() && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING;
+        // An exemption can release most devices between two rounds. The shed is then unknown until the next round.
+        boolean isShedCurrent = isLive
+                && 2L * status.getAssignedCount() >= status.getLastRound().getAssignedCount();
         return new RegionEventStatus(
                 region,
                 getState(spec, status.getRegionTimeMillis()),
                 status.getIsCancelledLocally(),
                 spec.getRevision(),
                 toMegawatts(spec.getTargetWatts()),
-                isLive ? getShedMw(measurement) : null,
-                isLive ? getMarginMw(measurement) : null,
+                isShedCurrent ? getShedMw(measurement) : null,
+                isShedCurrent ? getMarginMw(measurement) : null,
                 isLive ? toMegawatts(measurement.getCapacityWatts()) : null,
                 status.getSelectedCount(),
                 status.getAssignedCount(),

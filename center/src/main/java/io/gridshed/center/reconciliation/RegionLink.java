@@ -34,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  * answers fails with {@link StatusRuntimeException}.
  */
 public final class RegionLink {
-    /** After this delay a call also goes to the next node. It exceeds a round trip, a commit and the send window. */
+    /** After this delay a call also goes to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
+
+    /** The same for quotes and deliveries, which are part of reach time. A repeated delivery costs one small entry. */
+    private static final Duration DISPATCH_HEDGE_DELAY = Duration.ofMillis(120);
 
     /** A registry change may be large or wait for devices, and each hedged copy costs a log entry. */
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(2);
@@ -99,7 +102,7 @@ public final class RegionLink {
     }
 
     public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-        return queryRegion(stub -> stub.quoteEvent(spec));
+        return callRegion(getQueryTimeout(), DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
     }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
@@ -129,7 +132,7 @@ public final class RegionLink {
     }
 
     DeliverEventResponse deliverEvent(EventSpec spec) {
-        return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
+        return Futures.awaitResult(callRegion(callTimeout, DISPATCH_HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
     }
 
     CompletableFuture<ControlResult> applyChange(RegistryChange change) {
@@ -144,7 +147,11 @@ public final class RegionLink {
     }
 
     private <R> CompletableFuture<R> queryRegion(Function<RegionControlServiceBlockingStub, R> request) {
-        return callRegion(isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout, HEDGE_DELAY, request);
+        return callRegion(getQueryTimeout(), HEDGE_DELAY, request);
+    }
+
+    private Duration getQueryTimeout() {
+        return isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout;
     }
 
     private <R> CompletableFuture<R> callRegion(

@@ -24,9 +24,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Commits operator requests under their idempotency keys, and waits for their delivery. */
 public final class RequestRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestRunner.class);
     private static final int MAX_DETAIL_LENGTH = 2000;
 
     private final CenterReplica replica;
@@ -127,13 +130,20 @@ public final class RequestRunner {
 
     private Decision appendRequest(OperatorRequest.Builder request, Consumer<OperatorRequest.Builder> setOperation) {
         try {
+            logStage(request, "received");
             setOperation.accept(request);
-            return CenterReplica.parseDecision(
-                    replica.appendEntry(CenterEntry.newBuilder().setRequest(request)));
+            logStage(request, "prepared");
+            byte[] result = replica.appendEntry(CenterEntry.newBuilder().setRequest(request));
+            logStage(request, "committed");
+            return CenterReplica.parseDecision(result);
         } catch (LogUnavailableException | OutcomeUnknownException e) {
             // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.
             throw createUnknownOutcome(request.getRequestId(), e);
         }
+    }
+
+    private static void logStage(OperatorRequest.Builder request, String stage) {
+        LOGGER.debug("stage={} action={} request_id={}", stage, request.getAction(), request.getRequestId());
     }
 
     private static ProblemException createUnknownOutcome(String requestId, RuntimeException cause) {

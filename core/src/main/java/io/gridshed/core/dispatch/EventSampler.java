@@ -20,6 +20,9 @@ final class EventSampler {
 
     private static final double MINIMUM_INITIAL_COHORT_FRACTION = 0.8;
 
+    /** Delivery is stalled if this share of the devices with a late command has reported since it. */
+    private static final double STALLED_REPORTING_FRACTION = 0.05;
+
     private final RegionEvent event;
     private final EventIndex index;
     private final DeviceReports reports;
@@ -64,17 +67,42 @@ final class EventSampler {
                         deviceIndex, initialBeginMillis, index.isRotationDue(deviceIndex, reports.nowMillis()));
             }
         });
+        keepOverdueCommandsIfStalled(samples);
         return samples;
     }
 
-    /** Call after {@link #sampleStrata}. {@code permitted} holds the devices that the event may hold now. */
-    DevicePools findPools(RoaringBitmap permitted) {
+    /**
+     * A device reports only once per keepalive interval, so its silence alone does not show that its command is lost.
+     * If those that do report have no command either, the gateways are behind, and replacements would join the queue.
+     */
+    private static void keepOverdueCommandsIfStalled(List<StratumSample> samples) {
+        int delayedCount =
+                samples.stream().mapToInt(sample -> sample.delayedCount).sum();
+        int overdueCount = samples.stream()
+                .mapToInt(sample -> sample.overdueDevices.getCardinality())
+                .sum();
+        if (delayedCount >= STALLED_REPORTING_FRACTION * (delayedCount + overdueCount)) {
+            for (StratumSample sample : samples) {
+                sample.pendingAdditionCount += sample.overdueDevices.getCardinality();
+                sample.overdueDevices.clear();
+            }
+        }
+    }
+
+    /**
+     * Call after {@link #sampleStrata}.
+     *
+     * @param permitted the devices that the event may hold now
+     * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
+     */
+    DevicePools findPools(RoaringBitmap permitted, RoaringBitmap overdue) {
 
         RoaringBitmap reporting = BitSetUtil.bitmapOf(reportingDevices);
         RoaringBitmap available = RoaringBitmap.and(reporting, permitted);
         available.andNot(event.assignedDevices());
 
         RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
+        releasable.andNot(overdue);
         var resting = new RoaringBitmap();
         long reductionLogIndex = findLastReductionLogIndex();
         long nowMillis = reports.nowMillis();

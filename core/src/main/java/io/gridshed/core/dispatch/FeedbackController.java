@@ -46,6 +46,7 @@ final class FeedbackController {
         double weight = DRIFT_SMOOTHING / (1 + adjustmentRatio * adjustmentRatio);
         double surpriseWatts = getPredictedWatts()
                 + estimate.departedWatts()
+                + estimate.withdrawnWatts()
                 - previous.getPredictedWatts()
                 - previous.getDriftWattsPerSecond() * elapsedSeconds;
         driftWattsPerSecond = previous.getDriftWattsPerSecond()

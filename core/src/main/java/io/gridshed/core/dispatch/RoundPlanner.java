@@ -7,16 +7,15 @@ import io.gridshed.core.dispatch.proto.ResponseSample;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.Bitmaps;
-import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -37,7 +36,13 @@ public final class RoundPlanner {
     /** The devices that an event could use, and those of them that are reporting. */
     public record SurveyCounts(int eligibleCount, int reportingCount) {}
 
-    /** What a round knows before it decides. {@code samples} is empty while no device is selected. */
+    /**
+     * What a round knows before it decides.
+     *
+     * @param samples empty while no device is selected
+     * @param withdrawn the devices whose lost commands the round replaces. They are released, since the commands would
+     *     otherwise add to the shed when the devices return.
+     */
     private record Situation(
             EventIndex index,
             DevicePools pools,
@@ -45,18 +50,15 @@ public final class RoundPlanner {
             List<StratumSample> samples,
             List<StratumResponse> responses,
             Optional<ShedEstimate> estimate,
-            List<ResponseSample> responseSamples) {}
+            List<ResponseSample> responseSamples,
+            RoaringBitmap withdrawn) {}
 
     public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
-        this(state, observations, settings, new SurveyCache(state));
-    }
 
-    private RoundPlanner(
-            RegionState state, DeviceObservations observations, DispatchSettings settings, SurveyCache surveys) {
         this.state = state;
         this.observations = observations;
         this.settings = settings;
-        this.surveys = surveys;
+        surveys = new SurveyCache(state);
     }
 
     /** Returns what the region could deliver for {@code spec} if it began now. */
@@ -82,23 +84,6 @@ public final class RoundPlanner {
                 survey.eligibleCount(), survey.strata().getCandidates().getCardinality());
     }
 
-    /** Quotes and plans the first round of an imaginary event and discards it, so that the JIT compiles that path. */
-    public void warmUp(long nowMillis) {
-        var spec = EventSpec.newBuilder().setStartMillis(nowMillis).setEndMillis(nowMillis + 1);
-        spec.setTargetWatts((long) quoteCapacity(spec.build(), nowMillis).getCapacityWatts() / 3);
-        var revision = new EventRevision(0, nowMillis, spec.build(), EventPhase.EVENT_PHASE_RUNNING, 0, false);
-        var none = new RoaringBitmap();
-        var event = new RegionEvent(
-                List.of(revision),
-                List.of(),
-                List.of(),
-                EventDesign.getDefaultInstance(),
-                ControllerState.getDefaultInstance(),
-                none,
-                none);
-        new RoundPlanner(state, observations, settings, surveys).planRound(event, nowMillis, 0);
-    }
-
     /**
      * Returns the next round of a running event.
      *
@@ -116,7 +101,7 @@ public final class RoundPlanner {
         RoundMeasurement measurement = controlShed(event, situation, decision, controllerState);
 
         RoaringBitmap added = decision.takeAdditions(situation.index());
-        RoaringBitmap released = decision.takeReleases(situation.index());
+        RoaringBitmap released = RoaringBitmap.or(decision.takeReleases(situation.index()), situation.withdrawn());
 
         controllerState
                 .addAllStratumGains(decision.createGains(released, reports))
@@ -196,7 +181,15 @@ public final class RoundPlanner {
         List<StratumResponse> priors =
                 createPriors(survey.design(), survey.strata(), new ResponseCurves(state.getEvents()));
         SupplyCurve supply = pools.createSupplyCurve(findSelectedByOthers(spec, reports.nowMillis()), priors);
-        return new Situation(index, pools, supply, List.of(), priors, Optional.of(ShedEstimate.ZERO), List.of());
+        return new Situation(
+                index,
+                pools,
+                supply,
+                List.of(),
+                priors,
+                Optional.of(ShedEstimate.ZERO),
+                List.of(),
+                new RoaringBitmap());
     }
 
     private Situation measureSituation(RegionEvent event, DeviceReports reports) {
@@ -215,21 +208,37 @@ public final class RoundPlanner {
                 .toList();
         RoaringBitmap permitted = state.findEligibleDevices(spec, reports.nowMillis());
         permitted.andNot(findProtectedControls(spec));
-        DevicePools pools = sampler.findPools(permitted);
-        RoaringBitmap departed = sampler.findDepartedDevices();
-        double departedWatts = IntStream.range(0, responses.size())
-                .mapToDouble(i ->
-                        RoaringBitmap.andCardinality(departed, index.getStrata().getMembers(i))
-                                * responses.get(i).releaseWatts())
-                .sum();
+        RoaringBitmap overdue = RoaringBitmap.or(
+                samples.stream().map(sample -> sample.overdueDevices).iterator());
+        DevicePools pools = sampler.findPools(permitted, overdue);
+        SupplyCurve supply = pools.createSupplyCurve(selectedByOthers, responses);
+        double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);
+        double departedWatts =
+                sumWatts(sampler.findDepartedDevices(), index.getStrata(), responses, StratumResponse::releaseWatts);
+        // A command that cannot be replaced stays, in case its device returns.
+        boolean canReplace = overdueWatts <= supply.getCapacityWatts();
+        Optional<ShedEstimate> estimate =
+                ShedEstimate.combineStrata(samples, responses, departedWatts, canReplace ? overdueWatts : 0);
         return new Situation(
                 index,
                 pools,
-                pools.createSupplyCurve(selectedByOthers, responses),
+                supply,
                 samples,
                 responses,
-                ShedEstimate.combineStrata(samples, responses, departedWatts),
-                ResponseCurves.addReports(event, samples, elapsedMillis, settings));
+                estimate,
+                ResponseCurves.addReports(event, samples, elapsedMillis, settings),
+                canReplace && estimate.isPresent() ? overdue : new RoaringBitmap());
+    }
+
+    private static double sumWatts(
+            RoaringBitmap devices,
+            Strata strata,
+            List<StratumResponse> responses,
+            ToDoubleFunction<StratumResponse> getDeviceWatts) {
+        return IntStream.range(0, responses.size())
+                .mapToDouble(i -> RoaringBitmap.andCardinality(devices, strata.getMembers(i))
+                        * getDeviceWatts.applyAsDouble(responses.get(i)))
+                .sum();
     }
 
     private EventIndex getIndex(RegionEvent event) {

@@ -9,22 +9,24 @@ import java.util.Optional;
  * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
  * @param pendingWatts the expected effect of the commands that have not taken effect yet
  * @param departedWatts the expected loss from devices that left since the last round without its command
+ * @param withdrawnWatts the expected effect of the lost commands that this round withdraws; no longer pending
  */
 record ShedEstimate(
         double shedWatts,
         double standardErrorWatts,
         double pendingWatts,
         double departedWatts,
+        double withdrawnWatts,
         double reportAgeSeconds) {
     /** With a smaller share of the treated arm reporting beside a control group, the shed is unknown. */
     private static final double MINIMUM_COVERAGE = 0.25;
 
     /** The estimate of an event that has selected no device. */
-    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0);
+    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0);
 
     /** Combines the strata, or returns nothing if too few devices report. The two lists are parallel. */
     static Optional<ShedEstimate> combineStrata(
-            List<StratumSample> samples, List<StratumResponse> responses, double departedWatts) {
+            List<StratumSample> samples, List<StratumResponse> responses, double departedWatts, double withdrawnWatts) {
         double shedWatts = 0;
         double variance = 0;
         double pendingWatts = 0;
@@ -60,6 +62,11 @@ record ShedEstimate(
         return coveredCount < MINIMUM_COVERAGE * treatedCount
                 ? Optional.empty()
                 : Optional.of(new ShedEstimate(
-                        shedWatts, Math.sqrt(variance), pendingWatts, departedWatts, reportAgeMillis.getMean() / 1000));
+                        shedWatts,
+                        Math.sqrt(variance),
+                        pendingWatts,
+                        departedWatts,
+                        withdrawnWatts,
+                        reportAgeMillis.getMean() / 1000));
     }
 }

@@ -2,17 +2,16 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.protocol.message.DeviceType;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The state of both arms of one stratum at one instant, collected device by device. */
 final class StratumSample {
-    /** An unconfirmed command to a device that has stopped reporting is taken as lost after this long. */
+    /** A command that is unconfirmed after this long is overdue, unless its device has reported since. */
     private static final long IN_FLIGHT_TIMEOUT_MILLIS = 15_000;
 
-    /**
-     * The same for a device that still reports. Its command is only delayed, and replacing it would overshoot when the
-     * backlog clears.
-     */
+    /** The same for a device that has reported since, so that its command is only delayed. */
     private static final long REPORTING_IN_FLIGHT_TIMEOUT_MILLIS = 300_000;
 
     /** A device may begin this long after a change takes effect, because its bound on region time is conservative. */
@@ -44,6 +43,12 @@ final class StratumSample {
     int curtailedCount;
     int pendingAdditionCount;
     int pendingReleaseCount;
+
+    /** The pending additions that are late although their devices are reachable. */
+    int delayedCount;
+
+    /** Assigned devices whose command is overdue. They are not among the pending additions. */
+    final RoaringBitmap overdueDevices = new RoaringBitmap();
 
     /** Unreachable devices whose lease ends before the next round. */
     int expiringCount;
@@ -102,8 +107,10 @@ final class StratumSample {
                 addSilentCurtailedDevice(deviceIndex, ageMillis);
             }
         } else if (reports.observations().getConfirmedIndex(deviceIndex) < change.logIndex()) {
-            pendingAdditionCount +=
-                    ageMillis < (isRecent ? REPORTING_IN_FLIGHT_TIMEOUT_MILLIS : IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
+            addUnconfirmedDevice(
+                    deviceIndex,
+                    ageMillis,
+                    isRecent && PowerMeasurement.getTimeMillis(measurement) > effectiveMillis + START_TOLERANCE_MILLIS);
         } else if (PowerMeasurement.getTimeMillis(measurement) < effectiveMillis + START_TOLERANCE_MILLIS) {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
         } else if (isRecent) {
@@ -115,6 +122,13 @@ final class StratumSample {
     void addReleasedDevice(int deviceIndex, AssignmentChange change) {
         long measurement = reports.observations().getMeasurement(deviceIndex);
         long ageMillis = reports.nowMillis() - change.timeMillis();
+        if (measurement != PowerMeasurement.UNKNOWN
+                && !PowerMeasurement.isCurtailed(measurement)
+                && change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_ROUND
+                && PowerMeasurement.getTimeMillis(measurement) < change.timeMillis() - IN_FLIGHT_TIMEOUT_MILLIS) {
+            // Its command was withdrawn before it began, so it has no rebound.
+            return;
+        }
         boolean isRecent = countTreatedDevice(measurement);
         if (measurement == PowerMeasurement.UNKNOWN || !PowerMeasurement.isCurtailed(measurement)) {
             if (isRecent) {
@@ -129,6 +143,17 @@ final class StratumSample {
                     ageMillis < (isConfirmed ? IN_FLIGHT_TIMEOUT_MILLIS : REPORTING_IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
         } else {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
+        }
+    }
+
+    private void addUnconfirmedDevice(int deviceIndex, long ageMillis, boolean hasReportedSince) {
+        if (ageMillis < IN_FLIGHT_TIMEOUT_MILLIS) {
+            pendingAdditionCount++;
+        } else if (hasReportedSince && ageMillis < REPORTING_IN_FLIGHT_TIMEOUT_MILLIS) {
+            pendingAdditionCount++;
+            delayedCount++;
+        } else {
+            overdueDevices.add(deviceIndex);
         }
     }
 

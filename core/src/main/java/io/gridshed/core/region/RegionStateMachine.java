@@ -191,10 +191,12 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.getExemptDevices();
     }
 
-    /** Returns a new bitmap of the devices opted out locally, standing, or for {@code eventId}, which may be empty. */
-    public RoaringBitmap findOptedOutDevices(String eventId) {
+    /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
+    public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
         RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId);
-        optedOut.or(data.devices.findOwnedDevices(this::isOptedOutLocally));
+        optedOut.and(devices);
+        optedOut.or(Bitmaps.filterBitmap(
+                devices, deviceIndex -> isOptedOutLocally(deviceIndex) && registry.isOwned(deviceIndex)));
         return optedOut;
     }
 

@@ -185,7 +185,9 @@ class RegionStateMachineTest {
         assertThat(holders).extracting(RegionEvent::getEventId).containsExactly(desired.eventId());
         assertThat(region.state.getRegistry().isOwned(deviceIndex)).isTrue();
         assertThat(region.state.getExemptDevices().contains(deviceIndex)).isFalse();
-        assertThat(region.state.findOptedOutDevices(desired.eventId()).contains(deviceIndex))
+        assertThat(region.state
+                        .findOptedOutDevices(desired.eventId(), region.state.findOwnedDevices())
+                        .contains(deviceIndex))
                 .isFalse();
         RegionEvent event = holders.getFirst();
         assertThat(desired.isCurtailment()).isEqualTo(event.getCancelMillis() == 0);

@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /** Runs one node's replica of the control log, with its region clock, periodic work and services. */
 public final class RegionControl implements ControlPlane, AutoCloseable {
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
     private final ReplicatedLog log;
     private final RegionStateMachine state;

@@ -35,11 +35,11 @@ public final class StatusReader {
 
     private static final long MAX_COUNT_AGE_MILLIS = 10_000;
 
-    private record DeviceCounts(
-            long appliedIndex, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
-        boolean isCurrent(long currentIndex, long nowMillis) {
+    /** @param changeCount the changes that operators had made, at the center and at the region */
+    private record DeviceCounts(long changeCount, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
+        boolean isCurrent(long currentChangeCount, long nowMillis) {
             long maxAgeMillis = Math.min(ownedCount / DEVICES_PER_MILLISECOND_OF_AGE, MAX_COUNT_AGE_MILLIS);
-            return currentIndex == appliedIndex && Math.abs(nowMillis - timeMillis) < maxAgeMillis;
+            return currentChangeCount == changeCount && Math.abs(nowMillis - timeMillis) < maxAgeMillis;
         }
     }
 
@@ -60,7 +60,7 @@ public final class StatusReader {
     RegionStatus getRegionStatus() {
         RegionHeader header = state.getHeader();
         long nowMillis = control.getRegionTimeMillis();
-        DeviceCounts counts = getDeviceCounts(header.getAppliedIndex(), nowMillis);
+        DeviceCounts counts = getDeviceCounts(header.getLastCenterSequence() + state.getLastAuditSequence(), nowMillis);
         return RegionStatus.newBuilder()
                 .setCellId(header.getCellId())
                 .setEpoch(header.getEpoch())
@@ -86,6 +86,13 @@ public final class StatusReader {
     RegionEventStatus getEventStatus(RegionEvent event, int afterRoundNumber) {
         RoaringBitmap assigned = event.assignedDevices();
         RoaringBitmap unconfirmedReleases = findUnconfirmedReleases(event);
+        int confirmedCount = 0;
+        int curtailedCount = countDevices(unconfirmedReleases, this::isCurtailed);
+        // One pass, because both counts read the same cache line of each device.
+        for (int deviceIndex : assigned.toArray()) {
+            confirmedCount += isConfirmed(deviceIndex) ? 1 : 0;
+            curtailedCount += isCurtailed(deviceIndex) ? 1 : 0;
+        }
         RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
                 .setSpec(event.getSpec())
                 .setPhase(event.getPhase())
@@ -94,10 +101,10 @@ public final class StatusReader {
                 .setSelectedCount(event.selectedDevices().getCardinality())
                 .setAssignedCount(assigned.getCardinality())
                 .setAssignedHomeCount(state.getRegistry().countHomes(assigned))
-                .setConfirmedCount(countDevices(assigned, this::isConfirmed))
-                .setCurtailedCount(countDevices(RoaringBitmap.or(assigned, unconfirmedReleases), this::isCurtailed))
-                .setOptedOutCount(RoaringBitmap.andCardinality(
-                        event.selectedDevices(), state.findOptedOutDevices(event.getEventId())))
+                .setConfirmedCount(confirmedCount)
+                .setCurtailedCount(curtailedCount)
+                .setOptedOutCount(state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
+                        .getCardinality())
                 .setUnconfirmedReleaseCount(unconfirmedReleases.getCardinality())
                 .setRegionTimeMillis(control.getRegionTimeMillis());
         if (!event.rounds().isEmpty()) {
@@ -185,17 +192,17 @@ public final class StatusReader {
         return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
     }
 
-    private DeviceCounts getDeviceCounts(long appliedIndex, long nowMillis) {
+    private DeviceCounts getDeviceCounts(long changeCount, long nowMillis) {
         DeviceCounts counts = deviceCounts;
-        if (counts == null || !counts.isCurrent(appliedIndex, nowMillis)) {
+        if (counts == null || !counts.isCurrent(changeCount, nowMillis)) {
             long onlineSinceMillis = nowMillis - ONLINE_TIMEOUT.toMillis();
             RoaringBitmap owned = state.findOwnedDevices();
             counts = new DeviceCounts(
-                    appliedIndex,
+                    changeCount,
                     nowMillis,
                     owned.getCardinality(),
                     countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis),
-                    state.findOptedOutDevices("").getCardinality());
+                    state.findOptedOutDevices("", owned).getCardinality());
             deviceCounts = counts;
         }
         return counts;

@@ -2,6 +2,7 @@ package io.gridshed.region.dispatch;
 
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundPlanner.SurveyCounts;
 import io.gridshed.core.dispatch.RoundSchedule;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoundScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
@@ -47,7 +49,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     /** Devices report to a restarted cell within this time. An event's candidates are fixed, so it is worth waiting. */
     private static final Duration RECONNECT_TIME = Duration.ofSeconds(30);
 
-    private static final int WARM_UP_RUN_COUNT = 3;
+    /** This many synthetic devices make the JIT compiler optimize the loops over devices. */
+    private static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
 
     private final ControlPlane control;
     private final DispatchSettings settings;
@@ -62,7 +65,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     /** Region time of this node's first survey, or 0. */
     private volatile long firstSurveyMillis;
 
-    private int warmedDeviceCount = -1;
+    private int warmedDeviceCount;
 
     @FunctionalInterface
     private interface Task {
@@ -96,6 +99,11 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             @Override
             public void handleEventChange(RegionEvent event) {
                 scheduler.eventChanges.release();
+                LOGGER.debug(
+                        "stage=applied event_id={} revision={} round={}",
+                        event.getEventId(),
+                        event.getSpec().getRevision(),
+                        event.getRoundNumber());
             }
         });
         scheduler.threads.execute(() -> repeatTask("Scheduling rounds", scheduler::runDueRounds));
@@ -136,7 +144,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     }
 
     private void runDueRounds() throws InterruptedException {
-        if (eventChanges.tryAcquire(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        boolean hasRunningEvent = control.getState().getEvents().stream().anyMatch(RegionEvent::isRunning);
+        Duration timeout = hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL;
+        if (eventChanges.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
             eventChanges.drainPermits();
         }
         if (!control.isLeader()
@@ -181,15 +191,14 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
 
     private void commitRound(RoundEntry round) throws InterruptedException {
         int roundNumber = round.getPreviousRoundNumber() + 1;
+        LOGGER.debug(
+                "stage=planned event_id={} round={} byte_count={}",
+                round.getEventId(),
+                roundNumber,
+                round.getSerializedSize());
         try {
             ControlResult result = control.appendRound(round).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             if (result.getRejection() == Rejection.REJECTION_NONE) {
-                LOGGER.debug(
-                        "event_id={} round={} added_count={} released_count={}",
-                        round.getEventId(),
-                        roundNumber,
-                        result.getAddedCount(),
-                        result.getReleasedCount());
                 return;
             }
             LOGGER.info("{}", result.getDetail());
@@ -211,13 +220,12 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         if (firstSurveyMillis == 0) {
             firstSurveyMillis = control.getRegionTimeMillis();
         }
-        int reportingCount =
-                planner.refreshSurvey(control.getRegionTimeMillis()).reportingCount();
-        if (reportingCount > 2L * warmedDeviceCount) {
-            for (int i = 0; i < WARM_UP_RUN_COUNT; i++) {
-                planner.warmUp(control.getRegionTimeMillis());
-            }
-            warmedDeviceCount = reportingCount;
+        int deviceCount = Math.min(
+                MAX_WARM_UP_DEVICE_COUNT,
+                planner.refreshSurvey(control.getRegionTimeMillis()).eligibleCount());
+        if (deviceCount > 2 * warmedDeviceCount) {
+            warmedDeviceCount = deviceCount;
+            DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());
         }
         Thread.sleep(SURVEY_INTERVAL);
     }

@@ -143,7 +143,7 @@ class ControlLogTest {
         }
 
         assertThat(state.getAppliedIndex()).isEqualTo(previousIndex + 1);
-        assertThat(state.findOptedOutDevices("")).containsExactly(0, 1);
+        assertThat(state.findOptedOutDevices("", state.findOwnedDevices())).containsExactly(0, 1);
     }
 
     @Test

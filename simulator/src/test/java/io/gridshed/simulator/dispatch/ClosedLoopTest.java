@@ -16,8 +16,10 @@ import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,6 +107,40 @@ class ClosedLoopTest {
                         .filter(device -> device.startCount > 0 && !device.isCurtailed)
                         .count())
                 .isLessThan(region.getEvent("E1").rounds().getFirst().assignedCount() / 2);
+    }
+
+    @Test
+    void withdrawsLostCommandsSoThatReturningDevicesCauseNoOvershoot() {
+        loop.runUntil(30);
+        List<LoopDevice> disconnected = region.devices.subList(0, DEVICE_COUNT / 2).stream()
+                .filter(device -> device.isOnline)
+                .toList();
+        disconnected.forEach(device -> device.isOnline = false);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 30, 1230));
+        loop.runUntil(130);
+        disconnected.forEach(device -> device.isOnline = true);
+        loop.runUntil(221);
+
+        for (int seconds = 110; seconds < 220; seconds += 10) {
+            assertThat(loop.getTrueShedWatts(seconds, seconds + 10)).isCloseTo(TARGET_WATTS, withinPercentage(5));
+        }
+    }
+
+    @Test
+    void measuresReboundOnceEveryDeviceIsExempt() {
+        startEvent(loop.createSpec("E1", TARGET_WATTS, 30, 1230));
+        region.applyChange(RegistryChange.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("all")
+                        .addAllDeviceIds(IntStream.range(0, DEVICE_COUNT)
+                                .mapToObj(i -> "d" + i)
+                                .toList())));
+        loop.runUntil(201);
+
+        assertThat(region.getEvent("E1").assignedDevices()).isEmpty();
+        assertThat(ClosedLoop.getMeasurement(region.getEvent("E1")).getShedWatts())
+                .isNegative()
+                .isCloseTo(loop.getSample(200).truth().shedWatts(), withinPercentage(5));
     }
 
     @Test

@@ -2,9 +2,12 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -180,9 +183,7 @@ final class DispatchStudy {
         long startNanos = System.nanoTime();
         region.planner.refreshSurvey(loop.getNowMillis());
         long coldSurveyNanos = System.nanoTime() - startNanos;
-        for (int i = 0; i < 3; i++) {
-            region.planner.warmUp(loop.getNowMillis());
-        }
+        DispatchWarmUp.runEvents(DispatchSettings.DEFAULT, 40_000, loop.getNowMillis());
         startNanos = System.nanoTime();
         region.planner.refreshSurvey(loop.getNowMillis());
         long surveyNanos = System.nanoTime() - startNanos;
@@ -194,13 +195,19 @@ final class DispatchStudy {
         long quoteNanos = System.nanoTime() - startNanos;
         region.deliverSpec(spec);
         startNanos = System.nanoTime();
-        int byteCount = region.planner
-                .planRound(region.getEvent("E1"), loop.getNowMillis(), 1)
-                .getSerializedSize();
+        RoundEntry round = region.planner.planRound(region.getEvent("E1"), loop.getNowMillis(), 1);
         long roundNanos = System.nanoTime() - startNanos;
+        startNanos = System.nanoTime();
+        region.applyRound(round);
+        long applyNanos = System.nanoTime() - startNanos;
         System.out.printf(
-                "survey %.1f ms cold, %.1f ms again; quote %.1f ms; first round %.1f ms, %d bytes%n",
-                coldSurveyNanos / 1e6, surveyNanos / 1e6, quoteNanos / 1e6, roundNanos / 1e6, byteCount);
+                "survey %.1f ms cold, %.1f ms again; quote %.1f ms; first round %.1f ms to plan, %.1f ms to apply, %d bytes%n",
+                coldSurveyNanos / 1e6,
+                surveyNanos / 1e6,
+                quoteNanos / 1e6,
+                roundNanos / 1e6,
+                applyNanos / 1e6,
+                round.getSerializedSize());
         loop.runUntil(91);
         startNanos = System.nanoTime();
         region.planner.planRound(region.getEvent("E1"), loop.getNowMillis(), 1);
@@ -209,6 +216,9 @@ final class DispatchStudy {
                 (System.nanoTime() - startNanos) / 1e6,
                 region.getEvent("E1").rounds().getFirst().assignedCount(),
                 100 * loop.getSample(40).truth().shedWatts() / targetWatts);
+        startNanos = System.nanoTime();
+        region.deliverSpec(spec.toBuilder().setRevision(2).setIsCancelled(true).build());
+        System.out.printf("cancel %.1f ms to apply%n", (System.nanoTime() - startNanos) / 1e6);
     }
 
     private static String formatPercents(List<Double> values) {

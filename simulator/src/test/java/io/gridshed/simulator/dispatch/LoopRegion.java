@@ -20,6 +20,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
@@ -97,6 +98,10 @@ final class LoopRegion {
         applyEntry(createEntry().setEventSpec(spec));
     }
 
+    void applyRound(RoundEntry round) {
+        applyEntry(createEntry().setRound(round));
+    }
+
     void applyChange(RegistryChange.Builder change) {
         applyEntry(createEntry().setRegistryChange(change.setCenterSequence(++centerSequence)));
     }
@@ -162,7 +167,7 @@ final class LoopRegion {
         for (RegionEvent listed : state.getEvents()) {
             RegionEvent event = getEvent(listed.getEventId());
             if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
-                applyEntry(createEntry().setRound(planner.planRound(event, nowMillis, random.nextLong())));
+                applyRound(planner.planRound(event, nowMillis, random.nextLong()));
             }
         }
     }
