@@ -93,9 +93,32 @@ we wrote those records from the log of the commands.
 With 200,000 devices and no readings, on a busy shared machine, a backup took 9.6 s and 14 MB, restoring the center and one
 region 7.9 s, and the rebuild 7.2 s. Nothing larger has been measured, nor a backup with days of readings.
 
+## Result versions and audit sequences
+
+The first restore continued both from the backup. "Version 2" could then name two totals, one of them already settled or sent as
+an OpenADR report, whose name holds the number. Only a hash kept outside revealed it.
+
+| Option | Verdict |
+|---|---|
+| Ship both logs to the regions | Keeps the content, but not when every site is lost, and a publication would wait for a region. |
+| Bound the lost numbers by the sum of the regional versions | Small numbers, but unknown when a region is lost too. |
+| A restore count in the high digits | Repeats when one backup is restored twice. |
+| Continue from the clock, as epochs do (chosen) | Needs nothing that was lost. The price is a nine-digit version for the events from before the restore. |
+
+Versions continue from the seconds since 2020, and audit sequences from the milliseconds since 1970. Six readers had used a
+version as an index into the list, and the audit log's cursor was a position; they now search by number. The hash chain, not
+the numbering, shows a removed version.
+
+## Encryption
+
+A backup holds every home's readings and the reasons for exemptions, which can be medical, and is the file most likely to
+leave the cluster. It was plain ZIP. Java's `CipherInputStream` with GCM holds a whole archive in memory before it releases a
+byte, so archives use Tink's segmented encryption. The secret stays off the nodes. Checksums are of the ciphertext, so
+`backup verify` needs no secret.
+
 ## Not solved
 
-- The center's own result versions and audit records after the backup are gone, and their numbers recur. Hashes kept outside
-  detect it. Shipping those two logs to the regions would close this.
+- The center's own result versions and audit records after the backup are gone. An event that no surviving site knows can be
+  created again under its identifier, and then starts at version 1.
 - Backups are full copies. Segments are immutable, so an incremental backup is possible, but the API does not offer it.
 - Nothing detects a whole site that was started from old disks.

@@ -8,6 +8,7 @@ import io.gridshed.cli.bench.BenchCommand;
 import io.gridshed.cli.broker.BenchBrokerCommand;
 import io.gridshed.cli.cluster.CertificateCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
+import io.gridshed.cli.cluster.SecretCommand;
 import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.device.DeviceCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
             ReadingsCommand.class,
             BackupCommand.class,
             CertificateCommand.class,
+            SecretCommand.class,
             LogCommand.class
         })
 public final class Main {

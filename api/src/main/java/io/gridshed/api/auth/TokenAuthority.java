@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -24,21 +25,23 @@ public final class TokenAuthority {
     private static final String VERSION_PREFIX = "gs1.";
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
-    private final HashFunction mac;
+    private final List<HashFunction> macs;
 
-    public TokenAuthority(byte[] tokenSecret) {
-        mac = Hashing.hmacSha256(tokenSecret);
+    /** @param tokenSecrets the last issues tokens, and all verify them */
+    public TokenAuthority(List<byte[]> tokenSecrets) {
+        macs = tokenSecrets.stream().map(Hashing::hmacSha256).toList();
     }
 
     /** Returns the first administrator's token, for {@link ClusterSecrets#getAdministratorTokenFile}. */
     public static String issueInitialToken(ClusterSecrets secrets) {
-        return new TokenAuthority(secrets.readTokenSecret()).issueToken(INITIAL_ADMINISTRATOR);
+        return new TokenAuthority(secrets.readTokenSecrets()).issueToken(INITIAL_ADMINISTRATOR);
     }
 
     /** Returns the token for {@code principal}. Equal claims give equal tokens. */
     public String issueToken(Principal principal) {
         try {
-            return appendMac(VERSION_PREFIX + ENCODER.encodeToString(Mappers.JSON.writeValueAsBytes(principal)));
+            return appendMac(
+                    macs.getLast(), VERSION_PREFIX + ENCODER.encodeToString(Mappers.JSON.writeValueAsBytes(principal)));
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -50,8 +53,9 @@ public final class TokenAuthority {
         if (!token.startsWith(VERSION_PREFIX) || macOffset < VERSION_PREFIX.length()) {
             return Optional.empty();
         }
-        String expected = appendMac(token.substring(0, macOffset));
-        if (!MessageDigest.isEqual(expected.getBytes(UTF_8), token.getBytes(UTF_8))) {
+        if (macs.stream()
+                .map(mac -> appendMac(mac, token.substring(0, macOffset)))
+                .noneMatch(expected -> MessageDigest.isEqual(expected.getBytes(UTF_8), token.getBytes(UTF_8)))) {
             return Optional.empty();
         }
         try {
@@ -62,7 +66,7 @@ public final class TokenAuthority {
         }
     }
 
-    private String appendMac(String content) {
+    private static String appendMac(HashFunction mac, String content) {
         return content + "."
                 + ENCODER.encodeToString(mac.hashString(content, UTF_8).asBytes());
     }

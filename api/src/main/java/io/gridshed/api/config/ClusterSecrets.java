@@ -1,9 +1,8 @@
 package io.gridshed.api.config;
 
+import com.google.common.primitives.Bytes;
 import java.nio.file.Path;
 import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.util.HexFormat;
 import java.util.List;
 
 /** The files in a cluster's secrets directory. Certificates are PEM; private keys are PKCS #8 in PEM. */
@@ -39,11 +38,16 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("admin.token");
     }
 
+    /** Returns the file with the keys that encrypt backups. No node needs it. */
+    public Path getBackupSecretFile() {
+        return directory.resolve("backup-secret");
+    }
+
     public Path getResultsKeyFile() {
         return directory.resolve("results-key.pem");
     }
 
-    /** Returns the key with which an auditor checks result manifests. It is not secret. */
+    /** Returns every key that has signed result manifests, for auditors. They are not secret. */
     public Path getResultsPublicKeyFile() {
         return directory.resolve("results-public.pem");
     }
@@ -60,14 +64,14 @@ public record ClusterSecrets(Path directory) {
                 getResultsPublicKeyFile());
     }
 
-    /** Reads the 32 bytes from which device keys are derived. */
+    /** Reads the secrets from which device keys are derived, concatenated, oldest first. */
     public byte[] readDeviceSecret() {
-        return HexFormat.of().parseHex(KeyFiles.readText(getDeviceSecretFile()));
+        return Bytes.concat(KeyFiles.readSecrets(getDeviceSecretFile()).toArray(byte[][]::new));
     }
 
-    /** Reads the 32 bytes that authenticate bearer tokens. */
-    public byte[] readTokenSecret() {
-        return HexFormat.of().parseHex(KeyFiles.readText(getTokenSecretFile()));
+    /** Reads the secrets that authenticate bearer tokens, oldest first. */
+    public List<byte[]> readTokenSecrets() {
+        return KeyFiles.readSecrets(getTokenSecretFile());
     }
 
     public String readAdministratorToken() {
@@ -77,9 +81,5 @@ public record ClusterSecrets(Path directory) {
     /** Reads the Ed25519 key that signs result manifests. */
     public PrivateKey readResultsKey() {
         return KeyFiles.readPrivateKey(getResultsKeyFile(), "Ed25519");
-    }
-
-    public PublicKey readResultsPublicKey() {
-        return KeyFiles.readPublicKey(getResultsPublicKeyFile(), "Ed25519");
     }
 }

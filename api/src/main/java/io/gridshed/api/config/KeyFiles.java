@@ -16,6 +16,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -23,7 +25,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 
-/** Reads keys and certificates from PEM files. A missing or malformed file is an {@link InvalidInputException}. */
+/** Reads secrets, keys and certificates. A missing or malformed file is an {@link InvalidInputException}. */
 public final class KeyFiles {
     /** The key algorithm of the certificate authority and of the nodes. */
     public static final String TLS_KEY_ALGORITHM = "EC";
@@ -40,15 +42,29 @@ public final class KeyFiles {
 
     public static PrivateKey readPrivateKey(Path file, String algorithm) {
         try {
-            return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(readPem(file)));
+            return KeyFactory.getInstance(algorithm)
+                    .generatePrivate(new PKCS8EncodedKeySpec(readPemBlocks(file).getFirst()));
         } catch (IOException | GeneralSecurityException e) {
             throw describeFailure(file, e);
         }
     }
 
-    public static PublicKey readPublicKey(Path file, String algorithm) {
+    /** Reads the secrets in {@code file}: one per line, in hexadecimal, oldest first. */
+    public static List<byte[]> readSecrets(Path file) {
+        List<String> lines = readText(file).lines().toList();
+        if (lines.isEmpty() || !lines.stream().allMatch(line -> line.matches("\\p{XDigit}{64}"))) {
+            throw new InvalidInputException(file + ": each line must have 64 hexadecimal digits");
+        }
+        return lines.stream().map(HexFormat.of()::parseHex).toList();
+    }
+
+    public static List<PublicKey> readPublicKeys(Path file, String algorithm) {
         try {
-            return KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(readPem(file)));
+            List<PublicKey> keys = new ArrayList<>();
+            for (byte[] encoding : readPemBlocks(file)) {
+                keys.add(KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(encoding)));
+            }
+            return keys;
         } catch (IOException | GeneralSecurityException e) {
             throw describeFailure(file, e);
         }
@@ -110,14 +126,17 @@ public final class KeyFiles {
         return store;
     }
 
-    private static byte[] readPem(Path file) throws IOException {
+    private static List<byte[]> readPemBlocks(Path file) throws IOException {
+        List<byte[]> blocks = new ArrayList<>();
         try (var reader = new PemReader(new StringReader(readText(file)))) {
-            PemObject object = reader.readPemObject();
-            if (object == null) {
-                throw new IOException("no PEM block");
+            for (PemObject block = reader.readPemObject(); block != null; block = reader.readPemObject()) {
+                blocks.add(block.getContent());
             }
-            return object.getContent();
         }
+        if (blocks.isEmpty()) {
+            throw new IOException("no PEM block");
+        }
+        return blocks;
     }
 
     private static InvalidInputException describeFailure(Path file, Exception cause) {

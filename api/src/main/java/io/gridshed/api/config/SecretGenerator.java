@@ -50,25 +50,41 @@ public final class SecretGenerator {
 
     private SecretGenerator() {}
 
-    /** Writes the certificate authority, a certificate per node, the device and token secrets and the results key. */
+    /** Writes the certificate authority, a certificate per node, the device, token and backup secrets, and the results key. */
     public static void generateSecrets(ClusterSecrets secrets, ClusterConfig config, Instant now) throws IOException {
         ClusterDirectory.createPrivateDirectories(secrets.directory());
         try {
             writeAuthority(secrets, "", now);
-            KeyPair results = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
-            writePrivateKey(secrets.getResultsKeyFile(), results.getPrivate());
-            writePem(
-                    secrets.getResultsPublicKeyFile(),
-                    "PUBLIC KEY",
-                    results.getPublic().getEncoded());
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot generate the cluster's keys", e);
         }
-        writeRandomSecret(secrets.getDeviceSecretFile());
-        writeRandomSecret(secrets.getTokenSecretFile());
+        addResultsKey(secrets);
+        addRandomSecret(secrets.getDeviceSecretFile());
+        addRandomSecret(secrets.getTokenSecretFile());
+        addRandomSecret(secrets.getBackupSecretFile());
         for (NodeConfig node : config.nodes()) {
             issueNodeCertificate(secrets, node, now);
         }
+    }
+
+    /** Replaces the key that signs results. Earlier public keys stay, for the versions that they signed. */
+    public static void addResultsKey(ClusterSecrets secrets) throws IOException {
+        try {
+            KeyPair keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+            appendSecret(
+                    secrets.getResultsPublicKeyFile(),
+                    formatPem("PUBLIC KEY", keyPair.getPublic().getEncoded()));
+            writePrivateKey(secrets.getResultsKeyFile(), keyPair.getPrivate());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot generate a results key", e);
+        }
+    }
+
+    /** Appends a new secret to {@code file}, which need not exist. */
+    public static void addRandomSecret(Path file) throws IOException {
+        byte[] secret = new byte[32];
+        RANDOM.nextBytes(secret);
+        appendSecret(file, HexFormat.of().formatHex(secret) + "\n");
     }
 
     /** Creates the authority that signs from now on. The present one stays trusted until it is retired. */
@@ -194,10 +210,8 @@ public final class SecretGenerator {
         writePem(file, "PRIVATE KEY", key.getEncoded());
     }
 
-    private static void writeRandomSecret(Path file) throws IOException {
-        byte[] secret = new byte[32];
-        RANDOM.nextBytes(secret);
-        writeSecret(file, HexFormat.of().formatHex(secret) + "\n");
+    private static void appendSecret(Path file, String text) throws IOException {
+        writeSecret(file, Files.exists(file) ? KeyFiles.readText(file) + "\n" + text : text);
     }
 
     private static void writePem(Path file, String type, byte[] content) throws IOException {

@@ -87,7 +87,7 @@ public final class HttpServer implements AutoCloseable {
             Map<String, ReplicatedLog> logs,
             Predicate<String> isTokenRevoked,
             List<Route> routes) {
-        var authority = new TokenAuthority(context.secrets().readTokenSecret());
+        var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
         List<Route> guardedRoutes =
                 routes.stream().map(route -> requireCaughtUp(route, logs)).toList();

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.api.node.SystemTimeSource;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {
-    private final TokenAuthority authority = new TokenAuthority("a".repeat(32).getBytes(UTF_8));
+    private final TokenAuthority authority =
+            new TokenAuthority(List.of("a".repeat(32).getBytes(UTF_8)));
     private final Authenticator authenticator =
             new Authenticator(authority, SystemTimeSource.INSTANCE, "revoked"::equals);
     private final Principal viewer =
@@ -33,7 +35,7 @@ class AuthenticatorTest {
     @Test
     void rejectsATokenOfAnotherCluster() {
         assertThat(authenticator.authenticateToken(
-                        new TokenAuthority("b".repeat(32).getBytes(UTF_8)).issueToken(viewer)))
+                        new TokenAuthority(List.of("b".repeat(32).getBytes(UTF_8))).issueToken(viewer)))
                 .isEmpty();
     }
 

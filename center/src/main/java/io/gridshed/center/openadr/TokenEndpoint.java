@@ -45,7 +45,7 @@ final class TokenEndpoint {
 
     TokenEndpoint(NodeContext context, Predicate<String> isTokenRevoked) {
         this.context = context;
-        authority = new TokenAuthority(context.secrets().readTokenSecret());
+        authority = new TokenAuthority(context.secrets().readTokenSecrets());
         authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
     }
 

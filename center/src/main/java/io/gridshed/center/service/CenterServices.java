@@ -30,7 +30,7 @@ public record CenterServices(
                 new ExemptionService(settings, replica),
                 new ProgramService(settings, replica),
                 new TokenService(
-                        settings, replica, new TokenAuthority(context.secrets().readTokenSecret())),
+                        settings, replica, new TokenAuthority(context.secrets().readTokenSecrets())),
                 new AuditService(replica),
                 new RegionService(context, settings, replica, links));
     }

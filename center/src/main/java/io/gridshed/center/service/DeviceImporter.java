@@ -11,6 +11,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
@@ -38,6 +39,7 @@ public final class DeviceImporter {
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RequestRunner runner;
+    private final int minKeyGeneration;
     private final Semaphore importPermit = new Semaphore(1);
 
     /** Receives the reports of an import. The last has an outcome. */
@@ -53,6 +55,7 @@ public final class DeviceImporter {
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);
+        minKeyGeneration = new DeviceKeyDeriver(context.secrets().readDeviceSecret()).getMinNewGeneration();
     }
 
     /** Throws before the first report if the file is invalid, and has then changed nothing. */
@@ -140,7 +143,8 @@ public final class DeviceImporter {
                     awaitCommit(inFlight.removeFirst());
                 }
                 var entry = CenterEntry.newBuilder()
-                        .setImportDevices(batch.get().toBuilder().setRequestId(requestId));
+                        .setImportDevices(
+                                batch.get().toBuilder().setRequestId(requestId).setMinKeyGeneration(minKeyGeneration));
                 inFlight.addLast(new Append(batch.get().getDevicesCount(), replica.appendEntryAsync(entry)));
             }
             for (Append append : inFlight) {

@@ -23,6 +23,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
 /** Reads, moves and removes devices, and manages their keys. */
 public final class DeviceService {
     private final ClusterConfig config;
-    private final ClusterSecrets secrets;
+    private final byte[] deviceSecret;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
@@ -44,7 +45,7 @@ public final class DeviceService {
             CenterReplica replica,
             RegionLinks links) {
         this.config = config;
-        this.secrets = secrets;
+        deviceSecret = secrets.readDeviceSecret();
         this.settings = settings;
         this.replica = replica;
         this.links = links;
@@ -83,7 +84,10 @@ public final class DeviceService {
                 caller,
                 "rotate_keys",
                 request,
-                operation -> operation.getRotateKeysBuilder().addAllDeviceIds(request.deviceIds()));
+                operation -> operation
+                        .getRotateKeysBuilder()
+                        .addAllDeviceIds(request.deviceIds())
+                        .setMinKeyGeneration(new DeviceKeyDeriver(deviceSecret).getMinNewGeneration()));
         return runner.awaitDelivery(decision, settings.deliveryTimeout());
     }
 
@@ -101,11 +105,15 @@ public final class DeviceService {
                 : deviceIds.stream()
                         .mapToInt(deviceId -> getEnrolledDeviceIndex(directory, deviceId))
                         .toArray();
+        var deriver = new DeviceKeyDeriver(deviceSecret);
+        if (!Arrays.stream(indexes).map(directory::getKeyGeneration).allMatch(deriver::hasSecret)) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "This node lacks the newest device secret. Install its bundle, and restart it.");
+        }
         runner.recordAction(principal, "export_credentials", request);
         Map<String, String> bootstrapNodes = Maps.toMap(
                 config.getRegionNames(),
                 region -> BootstrapNodes.createNodeList(config, region).toString());
-        var deriver = new DeviceKeyDeriver(secrets.readDeviceSecret());
         var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
         for (int index : indexes) {
             String region = directory.getFinalRegion(index);

@@ -28,7 +28,7 @@ public final class BackupCommand {
 
     @Command(
             name = "create",
-            description = "Copy a snapshot of every log. Exits with 1 if a site is missing from the backup.")
+            description = "Copy a snapshot of every log, encrypted. Exits with 1 if a site is missing from the backup.")
     int createBackup(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "DIR", description = "A new directory.") Path backupDirectory,

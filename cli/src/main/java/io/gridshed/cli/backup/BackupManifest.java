@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.node.LogKind;
@@ -18,10 +17,10 @@ import java.util.List;
 /**
  * The content of {@code backup.json}.
  *
- * @param resultsKeySha256 of the cluster's public results key, which tells one cluster's backups from another's
+ * @param secretSha256 of the backup secret that encrypts the archives
  * @param startedAt the backup holds everything that was acknowledged before this time
  */
-record BackupManifest(int formatVersion, String resultsKeySha256, Instant startedAt, List<Archive> archives) {
+record BackupManifest(int formatVersion, String secretSha256, Instant startedAt, List<Archive> archives) {
     static final int FORMAT_VERSION = 1;
     static final String FILE_NAME = "backup.json";
 
@@ -39,8 +38,8 @@ record BackupManifest(int formatVersion, String resultsKeySha256, Instant starte
                 formatVersion,
                 FORMAT_VERSION);
         checkArgument(
-                resultsKeySha256 != null && startedAt != null && archives != null,
-                "results_key_sha256, started_at and archives are required");
+                secretSha256 != null && startedAt != null && archives != null,
+                "secret_sha256, started_at and archives are required");
         archives = List.copyOf(archives);
     }
 
@@ -52,13 +51,7 @@ record BackupManifest(int formatVersion, String resultsKeySha256, Instant starte
     }
 
     static Path getArchiveFile(Path backupDirectory, String site, LogKind log) {
-        return backupDirectory.resolve(site + "." + log.getLogName() + ".zip");
-    }
-
-    static String computeKeyHash(ClusterSecrets secrets) {
-        return Hashing.sha256()
-                .hashBytes(secrets.readResultsPublicKey().getEncoded())
-                .toString();
+        return backupDirectory.resolve(site + "." + log.getLogName() + ".zip.enc");
     }
 
     static String computeFileHash(Path file) throws IOException {

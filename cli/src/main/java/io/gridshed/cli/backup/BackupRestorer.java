@@ -5,6 +5,7 @@ import io.gridshed.api.cluster.ClusterMonitor;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.log.SnapshotArchives;
 import io.gridshed.api.node.LogKind;
@@ -35,6 +36,7 @@ final class BackupRestorer {
     private final ClusterConfig config;
     private final Path backupDirectory;
     private final BackupManifest manifest;
+    private final BackupCipher cipher;
     private final PrintWriter progress;
     private final Path stagingDirectory;
     private final Instant now = SystemTimeSource.INSTANCE.getInstant();
@@ -45,6 +47,12 @@ final class BackupRestorer {
         this.manifest = manifest;
         this.progress = progress;
         config = cluster.readConfig();
+        cipher = BackupCipher.readCiphers(cluster.getSecrets()).stream()
+                .filter(candidate -> candidate.computeSecretHash().equals(manifest.secretSha256()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "%s lacks the secret of %s. The backup is of another cluster, or the file predates a rotation."
+                                .formatted(cluster.getSecrets().getBackupSecretFile(), backupDirectory)));
         stagingDirectory = cluster.resolvePath("restore-staging");
     }
 
@@ -74,9 +82,6 @@ final class BackupRestorer {
 
     private void checkPreconditions(Set<String> sites) throws IOException {
         sites.forEach(config::checkSite);
-        Checks.checkInput(
-                manifest.resultsKeySha256().equals(BackupManifest.computeKeyHash(cluster.getSecrets())),
-                backupDirectory + " is a backup of another cluster than " + cluster.configFile());
         // New epochs and terms come from this clock.
         Checks.checkInput(
                 now.isAfter(manifest.startedAt()),
@@ -108,8 +113,8 @@ final class BackupRestorer {
         createLogs(region, LogKind.CONTROL, lastIndex, writeSnapshot(control));
 
         Path readings = Files.createTempDirectory(stagingDirectory, "snapshot");
-        long readingsIndex = SnapshotArchives.extractArchive(
-                BackupManifest.getArchiveFile(backupDirectory, region, LogKind.READINGS), readings);
+        long readingsIndex =
+                extractArchive(BackupManifest.getArchiveFile(backupDirectory, region, LogKind.READINGS), readings);
         createLogs(region, LogKind.READINGS, readingsIndex, readings);
     }
 
@@ -142,7 +147,7 @@ final class BackupRestorer {
     private Path downloadCell(String region) throws IOException {
         Path file = BackupManifest.getArchiveFile(stagingDirectory, region, LogKind.CONTROL);
         try {
-            new BackupWriter(cluster, progress).downloadArchive(region, LogKind.CONTROL, file);
+            new BackupWriter(cluster, progress).downloadArchive(region, LogKind.CONTROL, file, cipher);
             return file;
         } catch (ProblemException e) {
             throw new IOException(
@@ -154,8 +159,16 @@ final class BackupRestorer {
 
     private long loadArchive(Path archive, StateMachine stateMachine) throws IOException {
         Path directory = Files.createTempDirectory(stagingDirectory, "snapshot");
-        long lastIndex = SnapshotArchives.extractArchive(archive, directory);
+        long lastIndex = extractArchive(archive, directory);
         stateMachine.restoreSnapshot(directory);
+        return lastIndex;
+    }
+
+    private long extractArchive(Path archive, Path directory) throws IOException {
+        Path plaintext = stagingDirectory.resolve("archive.zip");
+        cipher.decryptFile(archive, plaintext);
+        long lastIndex = SnapshotArchives.extractArchive(plaintext, directory);
+        Files.delete(plaintext);
         return lastIndex;
     }
 

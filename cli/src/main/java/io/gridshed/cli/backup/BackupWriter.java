@@ -15,7 +15,6 @@ import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,7 +36,7 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
     List<String> writeBackup(Path backupDirectory, Collection<String> sites) throws IOException {
         ClusterConfig config = cluster.readConfig();
         Instant startedAt = SystemTimeSource.INSTANCE.getInstant();
-        String keyHash = BackupManifest.computeKeyHash(cluster.getSecrets());
+        BackupCipher cipher = BackupCipher.readCiphers(cluster.getSecrets()).getLast();
         ClusterDirectory.createPrivateDirectories(backupDirectory);
         List<BackupManifest.Archive> archives = new ArrayList<>();
         List<String> failedSites = new ArrayList<>();
@@ -45,7 +44,7 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
                 config.getSiteNames().stream().filter(sites::contains).toList()) {
             try {
                 archives.addAll(
-                        downloadSite(backupDirectory, config.getSiteNodes(site).getFirst()));
+                        downloadSite(backupDirectory, config.getSiteNodes(site).getFirst(), cipher));
             } catch (ProblemException | IOException e) {
                 progress.println("Cannot back up site=" + site + ": " + e.getMessage());
                 failedSites.add(site);
@@ -53,7 +52,8 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
         }
         if (!archives.isEmpty()) {
             DurableFiles.syncTree(backupDirectory);
-            var manifest = new BackupManifest(BackupManifest.FORMAT_VERSION, keyHash, startedAt, archives);
+            var manifest =
+                    new BackupManifest(BackupManifest.FORMAT_VERSION, cipher.computeSecretHash(), startedAt, archives);
             SecretGenerator.writeSecret(
                     backupDirectory.resolve(BackupManifest.FILE_NAME),
                     Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
@@ -62,22 +62,23 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
         return failedSites;
     }
 
-    /** Writes a current snapshot of one of the site's logs to {@code file}. */
-    void downloadArchive(String site, LogKind log, Path file) throws IOException {
+    /** Writes a current snapshot of one of the site's logs to {@code file}, encrypted. */
+    void downloadArchive(String site, LogKind log, Path file, BackupCipher cipher) throws IOException {
         progress.println("Reading the " + log.getLogName() + " log of " + site);
         ApiRequest request = ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
                 .withAttemptTimeout(SNAPSHOT_TIMEOUT);
         try (var client = OperatorClient.connectToSite(cluster, site);
                 InputStream body = client.openResponse(request)) {
-            Files.copy(body, file);
+            cipher.encryptToFile(body, file);
         }
     }
 
-    private List<BackupManifest.Archive> downloadSite(Path backupDirectory, NodeConfig node) throws IOException {
+    private List<BackupManifest.Archive> downloadSite(Path backupDirectory, NodeConfig node, BackupCipher cipher)
+            throws IOException {
         List<BackupManifest.Archive> archives = new ArrayList<>();
         for (LogKind log : LogKind.getKinds(node).reversed()) {
             Path file = BackupManifest.getArchiveFile(backupDirectory, node.site(), log);
-            downloadArchive(node.site(), log, file);
+            downloadArchive(node.site(), log, file, cipher);
             archives.add(new BackupManifest.Archive(node.site(), log, BackupManifest.computeFileHash(file)));
         }
         return archives;

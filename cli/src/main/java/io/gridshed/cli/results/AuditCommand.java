@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -58,14 +59,14 @@ final class AuditCommand implements Callable<Integer> {
         checkInput(
                 expectedHash.matches("[0-9a-f]{64}"), "--newest-hash=" + newestHash + " must be 64 hexadecimal digits");
         checkInput(Files.exists(path), path + " does not exist");
-        PublicKey publicKey = KeyFiles.readPublicKey(publicKeyFile, "Ed25519");
+        List<PublicKey> publicKeys = KeyFiles.readPublicKeys(publicKeyFile, "Ed25519");
         CommandLine commandLine = requireNonNull(spec).commandLine();
         PrintWriter out = commandLine.getOut();
         try {
             out.println(
                     Files.isDirectory(path)
-                            ? auditExport(publicKey, expectedHash, commandLine.getErr())
-                            : auditProof(publicKey, expectedHash));
+                            ? auditExport(publicKeys, expectedHash, commandLine.getErr())
+                            : auditProof(publicKeys, expectedHash));
             return ExitStatus.SUCCESS;
         } catch (AuditFinding | InvalidInputException finding) {
             out.println("FAILED: " + finding.getMessage());
@@ -75,10 +76,10 @@ final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private String auditExport(PublicKey publicKey, String expectedHash, PrintWriter progressOutput)
+    private String auditExport(List<PublicKey> publicKeys, String expectedHash, PrintWriter progressOutput)
             throws IOException {
         EventManifest newest =
-                new ExportAudit(new ExportLayout(path), scope, publicKey, progressOutput).auditExport(expectedHash);
+                new ExportAudit(new ExportLayout(path), scope, publicKeys, progressOutput).auditExport(expectedHash);
         return "PASSED: event %s, signed versions up to %d; the rows of %s were %s.%n%s%s"
                 .formatted(
                         newest.eventId(),
@@ -91,7 +92,7 @@ final class AuditCommand implements Callable<Integer> {
                         newest.missingRegions().isEmpty() ? "" : "; missing regions: " + newest.missingRegions());
     }
 
-    private String auditProof(PublicKey publicKey, String expectedHash) throws IOException {
+    private String auditProof(List<PublicKey> publicKeys, String expectedHash) throws IOException {
         ProofDocument proof;
         EventManifest manifest;
         try {
@@ -99,7 +100,7 @@ final class AuditCommand implements Callable<Integer> {
                     .readerFor(ProofDocument.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(path.toFile());
-            manifest = proof.auditProof(path, publicKey, expectedHash);
+            manifest = proof.auditProof(path, publicKeys, expectedHash);
         } catch (JsonProcessingException e) {
             throw new AuditFinding(path, "not the output of 'results proof --json': " + Mappers.describeError(e));
         } catch (IllegalArgumentException e) {

@@ -29,10 +29,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Audits an export with nothing but the public key and the expected newest hash. The first defect is an {@link
+ * Audits an export with nothing but the public keys and the expected newest hash. The first defect is an {@link
  * AuditFinding}, or an {@link InvalidInputException} for a file that cannot be parsed.
  */
-record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, PrintWriter progressOutput) {
+record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publicKeys, PrintWriter progressOutput) {
     /** Returns the newest manifest. */
     EventManifest auditExport(String expectedNewestHash) throws IOException {
         List<PublishedManifest<EventManifest>> versions =
@@ -75,8 +75,8 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
 
     /** Checks the signature of a manifest from {@code location}, and parses it. */
     static <M extends Manifest> PublishedManifest<M> authenticateManifest(
-            Object location, SignedManifest signed, PublicKey publicKey, Class<M> type) {
-        if (!signed.verifySignature(publicKey)) {
+            Object location, SignedManifest signed, List<PublicKey> publicKeys, Class<M> type) {
+        if (publicKeys.stream().noneMatch(signed::verifySignature)) {
             throw new AuditFinding(location, "the signature is invalid: the manifest was changed, or has another key");
         }
         try {
@@ -110,7 +110,7 @@ record ExportAudit(ExportLayout layout, ExportScope scope, PublicKey publicKey, 
             SignedManifest signed = new SignedManifest(
                     new String(readFile(file), StandardCharsets.UTF_8),
                     HexFormat.of().formatHex(readFile(directory.resolve(ExportLayout.SIGNATURE_FILE))));
-            PublishedManifest<M> published = authenticateManifest(file, signed, publicKey, type);
+            PublishedManifest<M> published = authenticateManifest(file, signed, publicKeys, type);
             String previousHash = chain.isEmpty() ? "" : chain.getLast().hash();
             int previousNumber =
                     chain.isEmpty() ? 0 : chain.getLast().manifest().version();

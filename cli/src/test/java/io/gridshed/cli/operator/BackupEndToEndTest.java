@@ -12,6 +12,7 @@ import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,10 @@ class BackupEndToEndTest {
             String lostHash = publishResult("lost", "north");
             cluster.runForJson("results request restated --method average_10");
 
+            assertThat(backup.resolve("center.center.zip.enc"))
+                    .content(StandardCharsets.ISO_8859_1)
+                    .doesNotContain("moved");
+            assertThat(cluster.runCli("secret rotate-backup").exitStatus()).isZero();
             checkRefusals();
             restoreCell(savedHash, lostHash);
             restoreCenter();
@@ -59,12 +64,12 @@ class BackupEndToEndTest {
                         .setOut(new PrintWriter(new StringWriter()))
                         .execute("backup", "verify", damaged.toString()))
                 .isZero();
-        Files.delete(damaged.resolve("north.readings.zip"));
-        Files.writeString(damaged.resolve("north.readings.zip"), "truncated");
+        Files.delete(damaged.resolve("north.readings.zip.enc"));
+        Files.writeString(damaged.resolve("north.readings.zip.enc"), "truncated");
         eraseSite("north");
 
         assertThat(cluster.runCli("backup restore --site north", damaged).err())
-                .contains("north.readings.zip is missing, or does not match");
+                .contains("north.readings.zip.enc is missing, or does not match");
         assertThat(cluster.directory.getNodeDirectory("north-1")).doesNotExist();
     }
 

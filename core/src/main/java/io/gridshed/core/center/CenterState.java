@@ -242,8 +242,7 @@ public final class CenterState {
                                 request.getAddRestriction(), request.getPrincipal(), CENTER_SITE, nowMillis));
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
             case RELEASE_DEVICES -> enrollment.releaseDevices(requestId, request.getReleaseDevices());
-            case ROTATE_KEYS ->
-                enrollment.rotateKeys(requestId, request.getRotateKeys().getDeviceIdsList());
+            case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());

@@ -154,8 +154,8 @@ public final class DeviceDirectory {
         table.setRecord(index, device);
     }
 
-    void incrementKeyGeneration(int index) {
-        table.setValue(DeviceField.KEY_GENERATION, index, getKeyGeneration(index) + 1);
+    void incrementKeyGeneration(int index, int minGeneration) {
+        table.setValue(DeviceField.KEY_GENERATION, index, Math.max(minGeneration, getKeyGeneration(index) + 1));
     }
 
     void setOwner(int index, String region) {

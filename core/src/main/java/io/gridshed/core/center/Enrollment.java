@@ -9,6 +9,7 @@ import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
@@ -66,7 +67,13 @@ final class Enrollment {
         for (DeviceRecord device : batch.getDevicesList()) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {
-                enrolled.add(directory.addDevice(device, region));
+                enrolled.add(directory.addDevice(
+                        device.getKeyGeneration() < batch.getMinKeyGeneration()
+                                ? device.toBuilder()
+                                        .setKeyGeneration(batch.getMinKeyGeneration())
+                                        .build()
+                                : device,
+                        region));
                 continue;
             }
             String finalRegion = directory.getFinalRegion(index);
@@ -153,7 +160,8 @@ final class Enrollment {
         recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
     }
 
-    Decision rotateKeys(String requestId, List<String> deviceIds) {
+    Decision rotateKeys(String requestId, RotateKeys request) {
+        List<String> deviceIds = request.getDeviceIdsList();
         Optional<Decision> refusal = checkOwned(deviceIds);
         if (refusal.isPresent()) {
             return refusal.get();
@@ -161,7 +169,7 @@ final class Enrollment {
         Map<String, List<String>> idsByRegion = groupByRegion(deviceIds);
         idsByRegion.forEach((region, regionIds) -> {
             RoaringBitmap indexes = findIndexes(regionIds);
-            indexes.stream().forEach(directory::incrementKeyGeneration);
+            indexes.stream().forEach(index -> directory.incrementKeyGeneration(index, request.getMinKeyGeneration()));
             sendEnrollment(region, requestId, indexes);
         });
         return Decisions.acceptForRegions(idsByRegion.keySet());

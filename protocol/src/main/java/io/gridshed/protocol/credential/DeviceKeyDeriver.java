@@ -5,24 +5,43 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Derives device keys from the deployment secret, so that no node stores them. Not thread-safe. */
+/**
+ * Derives device keys from the deployment's secrets, so that no node stores them. Each secret has its own range of key
+ * generations, so devices move to a new secret one at a time. Not thread-safe.
+ */
 public final class DeviceKeyDeriver {
-    public static final int MIN_SECRET_LENGTH = 32;
-
+    public static final int SECRET_LENGTH = 32;
+    private static final int GENERATIONS_PER_SECRET = 1_000_000;
     private static final byte[] LABEL = "gridshed device key 1".getBytes(StandardCharsets.US_ASCII);
 
-    private final HmacSha256 hmac = new HmacSha256();
+    private final HmacSha256[] hmacs;
 
-    public DeviceKeyDeriver(byte[] deploymentSecret) {
-        if (deploymentSecret.length < MIN_SECRET_LENGTH) {
+    /** @param secrets concatenated, oldest first */
+    public DeviceKeyDeriver(byte[] secrets) {
+        if (secrets.length == 0 || secrets.length % SECRET_LENGTH != 0) {
             throw new IllegalArgumentException(
-                    "deploymentSecret length=" + deploymentSecret.length + " is below " + MIN_SECRET_LENGTH);
+                    "secrets length=" + secrets.length + " must be a positive multiple of " + SECRET_LENGTH);
         }
-        hmac.setKey(deploymentSecret);
+        hmacs = new HmacSha256[secrets.length / SECRET_LENGTH];
+        for (int index = 0; index < hmacs.length; index++) {
+            hmacs[index] = new HmacSha256();
+            hmacs[index].setKey(Arrays.copyOfRange(secrets, index * SECRET_LENGTH, (index + 1) * SECRET_LENGTH));
+        }
+    }
+
+    /** Returns the first generation of the newest secret. */
+    public int getMinNewGeneration() {
+        return (hmacs.length - 1) * GENERATIONS_PER_SECRET;
+    }
+
+    /** Returns false if the generation belongs to a later secret than these. {@link #deriveKey} then returns a wrong key. */
+    public boolean hasSecret(int keyGeneration) {
+        return keyGeneration / GENERATIONS_PER_SECRET < hmacs.length;
     }
 
     /** Returns the key of one generation. Raising a device's generation revokes its earlier keys. */
     public byte[] deriveKey(String deviceId, int keyGeneration) {
+        HmacSha256 hmac = hmacs[Math.min(keyGeneration / GENERATIONS_PER_SECRET, hmacs.length - 1)];
         byte[] identifier = deviceId.getBytes(StandardCharsets.UTF_8);
         byte[] input = ByteBuffer.allocate(LABEL.length + Integer.BYTES + identifier.length)
                 .put(LABEL)

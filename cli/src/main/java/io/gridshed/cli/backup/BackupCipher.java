@@ -1,0 +1,69 @@
+package io.gridshed.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
+import com.google.crypto.tink.StreamingAead;
+import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.KeyFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+
+/** Encrypts and authenticates the archives of a backup under one secret. The file's name is authenticated too. */
+final class BackupCipher {
+    private static final int KEY_BYTES = 32;
+    private static final int SEGMENT_BYTES = 1 << 20;
+
+    private final byte[] secret;
+
+    private BackupCipher(byte[] secret) {
+        this.secret = secret;
+    }
+
+    /** Returns a cipher for each of the cluster's backup secrets, oldest first. */
+    static List<BackupCipher> readCiphers(ClusterSecrets secrets) {
+        return KeyFiles.readSecrets(secrets.getBackupSecretFile()).stream()
+                .map(BackupCipher::new)
+                .toList();
+    }
+
+    String computeSecretHash() {
+        return Hashing.sha256().hashBytes(secret).toString();
+    }
+
+    void encryptToFile(InputStream plaintext, Path file) throws IOException {
+        try (OutputStream ciphertext = Files.newOutputStream(file);
+                OutputStream output = createAead().newEncryptingStream(ciphertext, getAssociatedData(file))) {
+            plaintext.transferTo(output);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot encrypt " + file, e);
+        }
+    }
+
+    void decryptFile(Path file, Path plaintextFile) throws IOException {
+        try (InputStream ciphertext = Files.newInputStream(file);
+                InputStream input = createAead().newDecryptingStream(ciphertext, getAssociatedData(file))) {
+            Files.copy(input, plaintextFile);
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IOException(
+                    "Cannot decrypt %s: %s"
+                            .formatted(file, Throwables.getRootCause(e).getMessage()),
+                    e);
+        }
+    }
+
+    private StreamingAead createAead() throws GeneralSecurityException {
+        return new AesGcmHkdfStreaming(secret, "HmacSha256", KEY_BYTES, SEGMENT_BYTES, 0);
+    }
+
+    private static byte[] getAssociatedData(Path file) {
+        return file.getFileName().toString().getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,92 @@
+package io.gridshed.cli.cluster;
+
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.config.SecretGenerator;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.common.ExitStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** The {@code secret} command group. It changes files only; a node reads them when it starts. */
+@Command(name = "secret", description = "Rotate the device, token, results and backup secrets.")
+public final class SecretCommand {
+    private static final String RESTART_STEP = "Install the bundles, and restart one node at a time.";
+
+    @Spec
+    private CommandSpec command;
+
+    @Command(name = "rotate-device", description = "Add the secret for new devices and for 'device rotate-key'.")
+    int rotateDeviceSecret(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        addSecret(getSecrets(dataDirectory).getDeviceSecretFile());
+        return printNextSteps(RESTART_STEP + " A device keeps its key until 'gridshed device rotate-key'.");
+    }
+
+    @Command(name = "rotate-token", description = "Add the secret for new tokens. Earlier tokens stay valid.")
+    int rotateTokenSecret(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        addSecret(getSecrets(dataDirectory).getTokenSecretFile());
+        return printNextSteps(RESTART_STEP + " Then create new tokens, and run 'gridshed secret retire-token'.");
+    }
+
+    @Command(
+            name = "retire-token",
+            description = "Invalidate the tokens from before the last rotation, and reissue admin.token.")
+    int retireTokenSecrets(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        ClusterSecrets secrets = getSecrets(dataDirectory);
+        List<byte[]> tokenSecrets = secrets.readTokenSecrets();
+        Checks.checkInput(
+                tokenSecrets.size() > 1, "There is no earlier secret. Run 'gridshed secret rotate-token' first.");
+        var authority = new TokenAuthority(tokenSecrets);
+        Path tokenFile = secrets.getAdministratorTokenFile();
+        Principal administrator = authority
+                .verifyToken(secrets.readAdministratorToken())
+                .orElseThrow(() -> new InvalidInputException(tokenFile + " is not a token of this cluster"));
+        SecretGenerator.writeSecret(tokenFile, authority.issueToken(administrator) + "\n");
+        SecretGenerator.writeSecret(
+                secrets.getTokenSecretFile(), HexFormat.of().formatHex(tokenSecrets.getLast()) + "\n");
+        return printNextSteps(RESTART_STEP + " A node accepts earlier tokens until its restart.");
+    }
+
+    @Command(name = "rotate-results", description = "Replace the key that signs result versions.")
+    int rotateResultsKey(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        SecretGenerator.addResultsKey(getSecrets(dataDirectory));
+        return printNextSteps(RESTART_STEP + " Give auditors the new results-public.pem.");
+    }
+
+    @Command(name = "rotate-backup", description = "Add the secret for new backups. Earlier backups stay readable.")
+    int rotateBackupSecret(@Mixin DataDirectoryOption dataDirectory) throws IOException {
+        addSecret(getSecrets(dataDirectory).getBackupSecretFile());
+        return printNextSteps("Take a new backup.");
+    }
+
+    /** Refuses a node's bundle, where a new secret would reach no other node. */
+    private static ClusterSecrets getSecrets(DataDirectoryOption dataDirectory) {
+        ClusterSecrets secrets = dataDirectory.getClusterDirectory().getSecrets();
+        Checks.checkInput(
+                Files.exists(secrets.getAuthorityKeyFile()),
+                secrets.getAuthorityKeyFile() + " does not exist. Run this in the administration directory.");
+        return secrets;
+    }
+
+    /** Refuses a missing or malformed file, because the new secret would then replace those in use. */
+    private static void addSecret(Path file) throws IOException {
+        KeyFiles.readSecrets(file);
+        SecretGenerator.addRandomSecret(file);
+    }
+
+    private int printNextSteps(String steps) {
+        command.commandLine().getOut().println("Done. Update the offline copy of the secrets directory. " + steps);
+        return ExitStatus.SUCCESS;
+    }
+}
