@@ -50,7 +50,7 @@ public final class CenterState {
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
     private final PolicyTable policies = new PolicyTable(cells, outbox);
-    private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox);
+    private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox, events);
     private final Enrollment enrollment = new Enrollment(directory, cells, outbox, restrictions);
 
     public CenterState(CenterExtension extension) {

@@ -27,14 +27,16 @@ public final class RestrictionTable {
     private final DeviceDirectory directory;
     private final CellTable cells;
     private final Outbox outbox;
+    private final EventTable events;
     private final Map<String, RestrictionRecord> records = new LinkedHashMap<>();
     /** The directory indexes that each restriction names, unless it was removed. */
     private final Map<String, RoaringBitmap> devicesById = new LinkedHashMap<>();
 
-    RestrictionTable(DeviceDirectory directory, CellTable cells, Outbox outbox) {
+    RestrictionTable(DeviceDirectory directory, CellTable cells, Outbox outbox, EventTable events) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
+        this.events = events;
     }
 
     public Optional<RestrictionRecord> findRestriction(String restrictionId) {
@@ -57,6 +59,10 @@ public final class RestrictionTable {
         DeviceDirectory.LabelMatch homes = directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList());
         if (!homes.unknownLabels().isEmpty()) {
             return Decisions.refuseAsUnknown("home_ids", homes.unknownLabels());
+        }
+        String eventId = restriction.getEventId();
+        if (!eventId.isEmpty() && events.findEvent(eventId).isEmpty()) {
+            return Decisions.refuseAsUnknown("event_id", List.of(eventId));
         }
         if (records.containsKey(restriction.getRestrictionId())) {
             return Decisions.refuseAsConflict("exemption_id=" + restriction.getRestrictionId() + " already exists");

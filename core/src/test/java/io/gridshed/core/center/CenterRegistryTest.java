@@ -94,7 +94,7 @@ class CenterRegistryTest {
     }
 
     @Test
-    void refusesAnExemptionWithAnUnknownDeviceOrHomeAndChangesNothing() {
+    void refusesAnExemptionWithAnUnknownDeviceHomeOrEventAndChangesNothing() {
         center.importDevices("north", "h1", "d1");
 
         assertThat(addExemption(
@@ -107,6 +107,12 @@ class CenterRegistryTest {
                         .getRefusal()
                         .getDetail())
                 .isEqualTo("Unknown home_ids: h9");
+        assertThat(addExemption(
+                                center,
+                                Restriction.newBuilder().addDeviceIds("d1").setEventId("E9"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("Unknown event_id: E9");
         assertThat(center.state.getRestrictions().listRestrictions()).isEmpty();
     }
 
