@@ -6,7 +6,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
 import java.util.LinkedHashSet;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 
 /** Applies an action from the region's own operator API, and appends it to the audit log in the same entry. */
@@ -19,28 +19,32 @@ final class LocalActionApplier {
         this.context = context;
     }
 
+    /** A repeated action changes nothing, and names the same events and skipped devices as the first. */
     ControlResult applyAction(LocalAction action) {
-        ControlResult.Builder result = context.createResult();
-        Optional<LocalAuditRecord> earlier = data.auditLog.findRecord(action.getRequestId());
-        LocalAction recorded = earlier.isPresent() ? earlier.get().getAction() : applyNewAction(action, result);
-        return result.addAllCancelledEventIds(recorded.getCancel().getEventIdsList())
+        LocalAuditRecord record =
+                data.auditLog.findRecord(action.getRequestId()).orElseGet(() -> applyNewAction(action));
+        return context.createResult()
+                .addAllCancelledEventIds(record.getAction().getCancel().getEventIdsList())
+                .addAllSkippedDeviceIds(record.getSkippedDeviceIdsList())
                 .build();
     }
 
-    private LocalAction applyNewAction(LocalAction action, ControlResult.Builder result) {
+    private LocalAuditRecord applyNewAction(LocalAction action) {
+        List<String> skippedDeviceIds = List.of();
         LocalAction.Builder recorded = action.toBuilder();
         switch (action.getActionCase()) {
             case CANCEL -> recorded.setCancel(cancelEvents(action.getCancel()));
             case ADD_RESTRICTION ->
-                result.mergeFrom(new RestrictionApplier(data, context).addRestriction(action.getAddRestriction()));
+                skippedDeviceIds = new RestrictionApplier(data, context)
+                        .addRestriction(action.getAddRestriction())
+                        .getSkippedDeviceIdsList();
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         action.getRemoveRestrictions().getRestrictionIdsList());
             case RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
-        data.auditLog.appendAction(recorded.build(), context.timeMillis());
-        return recorded.build();
+        return data.auditLog.appendAction(recorded.build(), skippedDeviceIds, context.timeMillis());
     }
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -34,17 +35,20 @@ final class LocalAuditLog {
         return Optional.ofNullable(recordsByRequestId.get(requestId));
     }
 
-    void appendAction(LocalAction action, long timeMillis) {
+    LocalAuditRecord appendAction(LocalAction action, List<String> skippedDeviceIds, long timeMillis) {
         LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
                 .setSequence(getLastSequence() + 1)
                 .setTimeMillis(timeMillis)
                 .setAction(action)
+                .addAllSkippedDeviceIds(skippedDeviceIds)
                 .setPreviousHash(
                         records.isEmpty()
                                 ? ByteString.EMPTY
                                 : records.lastEntry().getValue().getHash());
         byte[] hash = Hashing.sha256().hashBytes(record.build().toByteArray()).asBytes();
-        storeRecord(record.setHash(ByteString.copyFrom(hash)).build());
+        LocalAuditRecord hashed = record.setHash(ByteString.copyFrom(hash)).build();
+        storeRecord(hashed);
+        return hashed;
     }
 
     void storeRecord(LocalAuditRecord record) {

@@ -124,6 +124,17 @@ class RestrictionTest {
                         .asBytes());
     }
 
+    @Test
+    void reportsSkippedDevicesAgainWhenLocalExemptionIsRepeated() {
+        LocalAction.Builder action =
+                LocalAction.newBuilder().setRequestId("r1").setAddRestriction(createExemption("x", "d1", "unowned"));
+        region.applyEntry(entry -> entry.setLocalAction(action));
+
+        ControlResult repeated = region.applyEntry(entry -> entry.setLocalAction(action));
+
+        assertThat(repeated.getSkippedDeviceIdsList()).containsExactly("unowned");
+    }
+
     private void removeRestriction(String restrictionId) {
         region.applyChange(change ->
                 change.setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(restrictionId)));
