@@ -1,14 +1,11 @@
 package io.gridshed.center;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
-import io.gridshed.api.log.LogRoutes;
-import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.node.NodeMetrics;
 import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.server.RunningNode;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.openadr.OpenAdr;
@@ -23,7 +20,6 @@ import io.gridshed.center.service.RegionService;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -33,44 +29,18 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /** One node of the center: its replica of the log, the loops that reconcile the regions, and the operator API. */
-public final class CenterNode implements AutoCloseable {
-    private final Closer closer = Closer.create();
-
+public final class CenterNode {
     private CenterNode() {}
 
-    /** Starts the node on its Raft log. Returns once it listens, which may be before it has caught up. */
-    public static CenterNode startNode(NodeContext context) throws IOException {
-        return startNode(
-                context, stateMachine -> RaftLog.startLog(context.getLogOptions(LogKind.CENTER), stateMachine));
+    public static RunningNode startNode(NodeContext context) throws IOException {
+        return RunningNode.startNode(context, CenterNode::startSubsystems);
     }
 
-    /** Starts the log that drives a state machine. */
-    @FunctionalInterface
-    public interface LogStarter {
-        ReplicatedLog startLog(StateMachine stateMachine) throws IOException;
-    }
-
-    public static CenterNode startNode(NodeContext context, LogStarter logStarter) throws IOException {
-        var node = new CenterNode();
-        try {
-            node.startParts(context, logStarter);
-        } catch (IOException | RuntimeException e) {
-            node.close();
-            throw e;
-        }
-        return node;
-    }
-
-    @Override
-    public void close() throws IOException {
-        closer.close();
-    }
-
-    private void startParts(NodeContext context, LogStarter logStarter) throws IOException {
+    private static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
         CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
         var resultChains = new ResultVersionChains();
         var stateMachine = new CenterStateMachine(resultChains);
-        ReplicatedLog log = logStarter.startLog(stateMachine);
+        ReplicatedLog log = RaftLog.startLog(context.getLogOptions(LogKind.CENTER), stateMachine);
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
         var clock = new CenterClock(context.timeSource(), links::listContacts);
@@ -97,11 +67,8 @@ public final class CenterNode implements AutoCloseable {
                         services.audit()::recordAction)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
-        routes.addAll(new LogRoutes(context, logs, services.audit()::recordAction).createRoutes());
-        closer.register(
-                OfflineActions.startRecorder(context.dataDirectory(), services.audit()::recordAction)::interrupt);
-        NodeMetrics.registerMetrics(context, logs);
-        closer.register(HttpServer.startServer(context, logs, services.tokens()::isTokenRevoked, routes)::close);
+        return new RunningNode.OperatorApi(
+                routes, logs, services.audit()::recordAction, services.tokens()::isTokenRevoked);
     }
 
     private static void registerMetrics(NodeContext context, RegionService regions) {

@@ -1,14 +1,11 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Route;
-import io.gridshed.api.log.LogRoutes;
-import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.node.NodeMetrics;
 import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.api.server.RunningNode;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
@@ -23,30 +20,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** One node of a region's cell. It starts the subsystems, connects them, and stops them in reverse order. */
-public final class RegionNode implements AutoCloseable {
-    private final Closer closer = Closer.create();
-
+/** One node of a region's cell. It starts the subsystems and connects them. */
+public final class RegionNode {
     private RegionNode() {}
 
-    /** Returns once the node listens, which may be before it has caught up. */
-    public static RegionNode startNode(NodeContext context) throws IOException {
-        var node = new RegionNode();
-        try {
-            node.startSubsystems(context);
-        } catch (IOException | RuntimeException e) {
-            node.close();
-            throw e;
-        }
-        return node;
+    public static RunningNode startNode(NodeContext context) throws IOException {
+        return RunningNode.startNode(context, RegionNode::startSubsystems);
     }
 
-    @Override
-    public void close() throws IOException {
-        closer.close();
-    }
-
-    private void startSubsystems(NodeContext context) throws IOException {
+    private static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
         var observations = new DeviceObservations();
         RegionControl control = RegionControl.startControl(context, observations);
         closer.register(control::close);
@@ -75,9 +57,6 @@ public final class RegionNode implements AutoCloseable {
                 control.getLog(),
                 LogKind.READINGS.getLogName(),
                 readings.getResultsLog());
-        routes.addAll(new LogRoutes(context, logs, control.getAuditRecorder()).createRoutes());
-        closer.register(OfflineActions.startRecorder(context.dataDirectory(), control.getAuditRecorder())::interrupt);
-        NodeMetrics.registerMetrics(context, logs);
-        closer.register(HttpServer.startServer(context, logs, control::isTokenRevoked, routes)::close);
+        return new RunningNode.OperatorApi(routes, logs, control.getAuditRecorder(), control::isTokenRevoked);
     }
 }

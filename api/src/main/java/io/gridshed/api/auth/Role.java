@@ -1,6 +1,6 @@
 package io.gridshed.api.auth;
 
-import java.util.Locale;
+import io.gridshed.core.format.EnumNames;
 
 /** What a token may do. Each role includes the ones before it. */
 public enum Role {
@@ -18,6 +18,6 @@ public enum Role {
     /** Returns the name that JSON and the CLI use. */
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return EnumNames.formatConstant(this);
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.core.center.CenterState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ public record ClusterConfig(
         Map<String, JsonNode> settings) {
     public static final int FORMAT_VERSION = 1;
     /** The site of the center's nodes. */
-    public static final String CENTER = "center";
+    public static final String CENTER = CenterState.CENTER_SITE;
 
     private static final List<String> SETTINGS_SECTIONS =
             List.of("center", "dispatch", "gateway", "openadr", "readings", "results");

@@ -1,6 +1,6 @@
 package io.gridshed.api.http;
 
-import java.util.Locale;
+import io.gridshed.core.format.EnumNames;
 
 /** The kinds of error that the operator API reports, each with its HTTP status code. */
 public enum ProblemType {
@@ -32,7 +32,7 @@ public enum ProblemType {
 
     /** Returns the value of a problem's {@code type} member. */
     public String getUri() {
-        return "urn:gridshed:problem:" + name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return "urn:gridshed:problem:" + EnumNames.formatConstant(this).replace('_', '-');
     }
 
     public Problem createProblem(String detail) {

@@ -1,5 +1,6 @@
 package io.gridshed.api.operator;
 
+import io.gridshed.core.center.EventTable;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public record EventRequest(
         @Nullable Integer priority,
         @Nullable Boolean confirm) {
     public static final int DEFAULT_PRIORITY = 50;
-    public static final long MAX_DURATION_S = 7 * 86_400;
+    public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
 
     static final double MIN_TARGET_MW = 0.001;
     static final double MAX_TARGET_MW = 1_000_000;
@@ -44,7 +45,7 @@ public record EventRequest(
         Checks.checkInput((end == null) != (durationS == null), "Give exactly one of end and duration_s");
         Checks.checkInput(
                 start == null || end == null || end.isAfter(start), "end=" + end + " must be after start=" + start);
-        Checks.checkRange("duration_s", durationS, 1, MAX_DURATION_S);
+        Checks.checkRange("duration_s", durationS, 1, (double) MAX_DURATION_S);
         Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("priority", priority, 0, 100);

@@ -26,4 +26,5 @@ public record ImportReport(
         long pendingBatchCount,
         Map<String, Long> rowCountByRegion,
         List<String> pendingRegions,
-        List<String> ignoredColumns) {}
+        List<String> ignoredColumns)
+        implements UploadReport {}

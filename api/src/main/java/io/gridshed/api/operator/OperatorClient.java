@@ -97,6 +97,28 @@ public final class OperatorClient implements AutoCloseable {
         return items;
     }
 
+    /**
+     * Sends an upload that is answered with one JSON report per line, and returns the report that has an outcome.
+     * {@code progressListener} gets the earlier ones.
+     */
+    public <T extends UploadReport> T sendUpload(
+            ApiRequest request, Class<T> reportType, Consumer<T> progressListener) {
+        String cause = "the response has no outcome";
+        try (MappingIterator<T> reports = READER.forType(reportType).readValues(openResponse(request))) {
+            while (reports.hasNextValue()) {
+                T report = reports.nextValue();
+                if (report.outcome() != null) {
+                    return report;
+                }
+                progressListener.accept(report);
+            }
+        } catch (IOException e) {
+            cause = e.toString();
+        }
+        throw ProblemType.OUTCOME_UNKNOWN.createException(
+                "The connection failed (" + cause + "); send the same file again");
+    }
+
     /** Sends any change, and maps a refusal or the lack of an answer to an outcome. */
     public OperationResponse sendChange(String idempotencyKey, ApiRequest request) {
         try {
@@ -177,26 +199,12 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     /** Imports a device file, and returns the last report. {@code progressListener} gets the earlier ones. */
-    public ImportReport importDevices(Path file, boolean isDryRun, Consumer<ImportReport> progressListener)
-            throws IOException {
+    public ImportReport importDevices(Path file, boolean isDryRun, Consumer<ImportReport> progressListener) {
         ApiRequest request = ApiRequest.createRequest("POST", "/v1/devices")
                 .withQuery("file_name", file.getFileName())
                 .withQuery("dry_run", isDryRun)
                 .withFile(Route.CSV, file);
-        try (MappingIterator<ImportReport> reports =
-                READER.forType(ImportReport.class).readValues(openResponse(request))) {
-            while (reports.hasNextValue()) {
-                ImportReport report = reports.nextValue();
-                if (report.outcome() != null) {
-                    return report;
-                }
-                progressListener.accept(report);
-            }
-        } catch (IOException e) {
-            throw ProblemType.OUTCOME_UNKNOWN.createException(
-                    "The connection failed during the import (" + e + "); import the same file again");
-        }
-        throw new IOException("The response to the import of " + file + " has no outcome");
+        return sendUpload(request, ImportReport.class, progressListener);
     }
 
     /** Writes the credentials file of {@code deviceIds}, or of every device if the list is empty. */

@@ -9,6 +9,7 @@ import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventScope;
@@ -18,7 +19,6 @@ import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a region's messages and the operator API's records, for the center and the region's own API. */
@@ -211,7 +211,7 @@ public final class RegionViews {
                 Instant.ofEpochMilli(command.getTimeMillis()),
                 command.getEventId(),
                 command.getIsCurtailment(),
-                command.getCause().name().replace("ASSIGNMENT_CAUSE_", "").toLowerCase(Locale.ROOT));
+                AssignmentChange.formatCause(command.getCause()));
     }
 
     private static RoundStatus describeRound(io.gridshed.api.region.proto.RoundStatus round) {

@@ -1,6 +1,7 @@
 package io.gridshed.api.readings;
 
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.UploadReport;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,5 @@ public record ReadingFileReport(
         @Nullable String detail,
         long readingCount,
         long storedCount,
-        Map<String, Long> readingCountByRegion) {}
+        Map<String, Long> readingCountByRegion)
+        implements UploadReport {}

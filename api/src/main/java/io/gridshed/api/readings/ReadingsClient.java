@@ -1,13 +1,8 @@
 package io.gridshed.api.readings;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MappingIterator;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.function.Consumer;
@@ -46,22 +41,6 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
                 .withQuery("region", upload.region())
                 .withQuery("dry_run", upload.isDryRun())
                 .withFile(Route.CSV, upload.file());
-        String cause = "the response has no outcome";
-        try (MappingIterator<ReadingFileReport> reports = Mappers.JSON
-                .readerFor(ReadingFileReport.class)
-                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                .readValues(client.openResponse(request))) {
-            while (reports.hasNextValue()) {
-                ReadingFileReport report = reports.nextValue();
-                if (report.outcome() != null) {
-                    return report;
-                }
-                progressListener.accept(report);
-            }
-        } catch (IOException e) {
-            cause = e.toString();
-        }
-        throw ProblemType.OUTCOME_UNKNOWN.createException(
-                "The connection failed (" + cause + "); send " + upload.file() + " again");
+        return client.sendUpload(request, ReadingFileReport.class, progressListener);
     }
 }

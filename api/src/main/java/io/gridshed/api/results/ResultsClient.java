@@ -1,7 +1,5 @@
 package io.gridshed.api.results;
 
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.core.results.DeviceProof;
@@ -11,7 +9,6 @@ import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
 import io.gridshed.core.verification.ResultRow;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -63,17 +60,7 @@ public final class ResultsClient {
 
     /** Returns the newest version of every event that has one. */
     public List<ResultVersion> listNewestVersions() {
-        List<ResultVersion> versions = new ArrayList<>();
-        String cursor = null;
-        do {
-            Page<ResultVersion> page = client.getPage(
-                    ApiRequest.createRequest("GET", NEWEST_VERSIONS_PATH),
-                    ResultVersion.class,
-                    new PageRequest(cursor, PageRequest.DEFAULT_LIMIT));
-            versions.addAll(page.items());
-            cursor = page.nextCursor();
-        } while (cursor != null);
-        return versions;
+        return client.listAll(ApiRequest.createRequest("GET", NEWEST_VERSIONS_PATH), ResultVersion.class);
     }
 
     /** Returns a region's own versions, oldest first. The region's nodes answer this too. */

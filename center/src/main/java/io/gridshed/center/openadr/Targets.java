@@ -3,10 +3,10 @@ package io.gridshed.center.openadr;
 import static io.gridshed.api.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.gridshed.api.operator.Scope;
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +55,7 @@ final class Targets {
     }
 
     private static DeviceType parseDeviceType(String name) {
-        Map<String, DeviceType> typesByName =
-                Maps.uniqueIndex(List.of(DeviceType.values()), type -> Ascii.toLowerCase(type.name()));
+        Map<String, DeviceType> typesByName = Maps.uniqueIndex(List.of(DeviceType.values()), EnumNames::formatConstant);
         checkInput(
                 typesByName.containsKey(name),
                 "device_type='%s' must be one of %s".formatted(name, typesByName.keySet()));

@@ -2,6 +2,7 @@ package io.gridshed.cli.operator;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -61,7 +62,7 @@ public final class TextTable {
             case null -> "-";
             case Double number -> String.format(Locale.ROOT, "%.3f", number);
             case Instant time -> time.truncatedTo(ChronoUnit.SECONDS).toString();
-            case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+            case Enum<?> constant -> EnumNames.formatConstant(constant);
             case Boolean isTrue -> isTrue ? "yes" : "no";
             case Collection<?> values ->
                 values.isEmpty()

@@ -1,6 +1,5 @@
 package io.gridshed.core.dispatch;
 
-import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.protocol.message.DeviceType;
@@ -52,11 +51,6 @@ public final class Strata {
 
     public RoaringBitmap getMembers(int stratumIndex) {
         return members.get(stratumIndex);
-    }
-
-    /** Returns the index of the device's stratum, or -1 if it is not a candidate. */
-    public int getStratumIndex(int deviceIndex) {
-        return Iterables.indexOf(members, stratum -> stratum.contains(deviceIndex));
     }
 
     boolean isRecentlyUsed(int stratumIndex) {

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.region.proto.AssignmentCause;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -17,4 +18,9 @@ public record AssignmentChange(
         AssignmentCause cause,
         long notBeforeMillis,
         RoaringBitmap addedDevices,
-        RoaringBitmap releasedDevices) {}
+        RoaringBitmap releasedDevices) {
+    /** Returns the name of {@code cause} in result rows and in the operator API, such as {@code program_limit}. */
+    public static String formatCause(AssignmentCause cause) {
+        return EnumNames.formatConstant(cause).substring("assignment_cause_".length());
+    }
+}

@@ -112,11 +112,6 @@ public final class RegionInputs {
                 checkSameLength(
                         "destination_regions", redirects.getDestinationRegionsCount(), redirects.getDevicesCount());
             }
-            case SET_KEY_GENERATIONS ->
-                checkSameLength(
-                        "key_generations",
-                        change.getSetKeyGenerations().getKeyGenerationsCount(),
-                        change.getSetKeyGenerations().getDeviceIdsCount());
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD, RELEASE_DEVICES, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}

@@ -1,7 +1,5 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -10,7 +8,6 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.region.proto.SetKeyGenerations;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.List;
@@ -64,7 +61,6 @@ final class RegistryChangeApplier {
             }
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
             case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
-            case SET_KEY_GENERATIONS -> raiseKeyGenerations(change.getSetKeyGenerations(), result);
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
             case ADD_RESTRICTION ->
                 result.mergeFrom(new RestrictionApplier(data, context).addRestriction(change.getAddRestriction()));
@@ -122,17 +118,6 @@ final class RegistryChangeApplier {
         long epoch = Math.max(context.epoch(), adoption.getEpoch());
         data.header = data.header.toBuilder().setEpoch(epoch).build();
         return new EnrollmentApplier(data, context.withEpoch(epoch)).adoptDevices(adoption.getRecordsList());
-    }
-
-    private void raiseKeyGenerations(SetKeyGenerations request, ControlResult.Builder result) {
-        for (int position = 0; position < request.getDeviceIdsCount(); position++) {
-            int deviceIndex = data.registry.findDeviceIndex(request.getDeviceIds(position));
-            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
-                result.addSkippedDeviceIds(request.getDeviceIds(position));
-            } else {
-                data.devices.raiseValue(DeviceField.KEY_GENERATION, deviceIndex, request.getKeyGenerations(position));
-            }
-        }
     }
 
     private ControlResult createStaleEpochRejection(long epoch, long previousEpoch) {

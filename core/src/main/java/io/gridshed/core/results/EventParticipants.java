@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
@@ -50,8 +49,7 @@ public final class EventParticipants {
         ownership = new IntervalOwnership(event, otherEvents, parameters);
         for (AssignmentChange change : event.changes()) {
             String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
-            String cause =
-                    change.cause().name().replace("ASSIGNMENT_CAUSE_", "").toLowerCase(Locale.ROOT);
+            String cause = AssignmentChange.formatCause(change.cause());
             commands.add(new Command(change.addedDevices(), "curtail" + position));
             commands.add(new Command(change.releasedDevices(), "release:" + cause + position));
         }

@@ -1,6 +1,6 @@
 package io.gridshed.core.results;
 
-import java.util.Locale;
+import io.gridshed.core.format.EnumNames;
 
 /** The position of a version in the result life cycle. */
 public enum ResultStage {
@@ -14,6 +14,6 @@ public enum ResultStage {
     /** Returns the name that files and the API use. */
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return EnumNames.formatConstant(this);
     }
 }

@@ -2,13 +2,13 @@ package io.gridshed.core.results;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -38,7 +38,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT);
+            return EnumNames.formatConstant(this);
         }
     }
 

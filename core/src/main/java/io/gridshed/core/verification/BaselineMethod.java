@@ -1,8 +1,8 @@
 package io.gridshed.core.verification;
 
+import io.gridshed.core.format.EnumNames;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** The ways to estimate what a device would have consumed without the event. */
 public enum BaselineMethod {
@@ -17,7 +17,7 @@ public enum BaselineMethod {
     /** {@link #AVERAGE_10} without the floor at zero, for devices that export energy. Batteries always use it. */
     DIRECT_METERING;
 
-    private final String externalName = name().toLowerCase(Locale.ROOT);
+    private final String externalName = EnumNames.formatConstant(this);
 
     /**
      * Returns the method with {@code externalName}, in any letter case.

@@ -1,6 +1,6 @@
 package io.gridshed.core.verification;
 
-import java.util.Locale;
+import io.gridshed.core.format.EnumNames;
 
 /** A qualification of one device's result. */
 public enum ResultFlag {
@@ -25,7 +25,7 @@ public enum ResultFlag {
     /** The control group is below the minimum size, but was used because the fallback lacks history too. */
     SMALL_CONTROL_GROUP;
 
-    private final String externalName = name().toLowerCase(Locale.ROOT);
+    private final String externalName = EnumNames.formatConstant(this);
 
     @Override
     public String toString() {

@@ -14,7 +14,6 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.SetKeyGenerations;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import java.time.Duration;
@@ -73,8 +72,7 @@ class OwnershipTest {
 
     @Test
     void neverLowersKeyGeneration() {
-        source.applyChange(change -> change.setSetKeyGenerations(
-                SetKeyGenerations.newBuilder().addDeviceIds("d0").addKeyGenerations(3)));
+        source.enrollDevices(List.of(createDevice(0).setKeyGeneration(3).build()));
         source.enrollDevices(List.of(createDevice(0).setKeyGeneration(1).build()));
 
         assertThat(source.state.getRegistry().getKeyGeneration(0)).isEqualTo(3);

@@ -1,11 +1,11 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * One action taken at a region's own API.
@@ -41,7 +41,7 @@ public record LocalAuditEntry(
                 action.getPrincipal(),
                 action.hasRecordedAction()
                         ? action.getRecordedAction().getName()
-                        : action.getActionCase().name().toLowerCase(Locale.ROOT),
+                        : EnumNames.formatConstant(action.getActionCase()),
                 action.getRequestId(),
                 subjectIds,
                 action.hasAddRestriction() ? action.getAddRestriction().getReason() : action.getReason(),

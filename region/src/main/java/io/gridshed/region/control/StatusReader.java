@@ -14,7 +14,6 @@ import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
@@ -71,15 +70,10 @@ public final class StatusReader {
                 .setAppliedIndex(header.getAppliedIndex())
                 .setRegionTimeMillis(nowMillis)
                 .setNodeId(nodeId)
-                .setIsLeader(control.isLeader())
                 .setDeviceCount(counts.ownedCount())
                 .setOnlineCount(counts.onlineCount())
                 .setExemptCount(state.getExemptDevices().getCardinality())
                 .setOptedOutCount(counts.optedOutCount())
-                .addAllUnfinishedEventIds(state.getEvents().stream()
-                        .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                        .map(RegionEvent::getEventId)
-                        .toList())
                 .build();
     }
 

@@ -7,9 +7,6 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
@@ -17,7 +14,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.control.FakeControlPlane;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +35,7 @@ class RoundSchedulerTest {
             .setEndMillis(START_MILLIS + 3_600_000)
             .build();
 
-    private final InMemoryControlPlane control = new InMemoryControlPlane();
+    private final FailingControlPlane control = new FailingControlPlane();
     private final DeviceObservations observations = new DeviceObservations();
     private RoundScheduler scheduler;
 
@@ -140,34 +137,14 @@ class RoundSchedulerTest {
         await().atMost(Duration.ofSeconds(30)).until(() -> control.leaderCheckCount.get() >= expectedCount);
     }
 
-    private static final class InMemoryControlPlane implements ControlPlane {
+    private static final class FailingControlPlane extends FakeControlPlane {
         final AtomicInteger remainingFailureCount = new AtomicInteger();
         final AtomicInteger leaderCheckCount = new AtomicInteger();
         volatile long nowMillis = START_MILLIS;
-        volatile boolean isLeader = true;
-        private final RegionStateMachine stateMachine = new RegionStateMachine();
-
-        ControlEntry.Builder createEntry() {
-            return RegionStateMachine.createEntry(nowMillis);
-        }
-
-        synchronized ControlResult applyEntry(ControlEntry.Builder entry) {
-            return stateMachine.applyEntry(stateMachine.getAppliedIndex() + 1, entry.build());
-        }
-
-        @Override
-        public RegionState getState() {
-            return stateMachine;
-        }
 
         @Override
         public long getRegionTimeMillis() {
             return nowMillis;
-        }
-
-        @Override
-        public boolean isClockValid() {
-            return true;
         }
 
         @Override
@@ -177,20 +154,10 @@ class RoundSchedulerTest {
         }
 
         @Override
-        public CompletableFuture<Void> startReadBarrier() {
-            return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
         public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
             return remainingFailureCount.getAndDecrement() > 0
                     ? CompletableFuture.failedFuture(new IOException("No quorum"))
-                    : CompletableFuture.completedFuture(applyEntry(createEntry().setRound(round)));
-        }
-
-        @Override
-        public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
-            throw new UnsupportedOperationException("The scheduler reports no opt-outs");
+                    : super.appendRound(round);
         }
     }
 }

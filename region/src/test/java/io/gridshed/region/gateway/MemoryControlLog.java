@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.Bitmaps;
-import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -17,9 +16,8 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.region.proto.SetKeyGenerations;
 import io.gridshed.core.time.TimeSource;
-import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.control.FakeControlPlane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,9 +89,9 @@ final class MemoryControlLog {
     }
 
     void revokeKey(int deviceIndex) {
-        appendChange(change -> change.setSetKeyGenerations(SetKeyGenerations.newBuilder()
-                .addDeviceIds(getDeviceId(deviceIndex))
-                .addKeyGenerations(1)));
+        DeviceRecord device = committedState.getRegistry().getDeviceRecord(deviceIndex);
+        appendChange(change -> change.setEnrollDevices(
+                EnrollDevices.newBuilder().addDevices(device.toBuilder().setKeyGeneration(1))));
     }
 
     void releaseDevice(int deviceIndex, String destinationRegion) {
@@ -118,12 +116,11 @@ final class MemoryControlLog {
     }
 
     /** One node's view of the log. */
-    final class Replica implements ControlPlane {
+    final class Replica extends FakeControlPlane {
         volatile boolean isCutOff;
-        volatile boolean isClockValid = true;
+
         volatile boolean dropsOptOuts;
 
-        private final RegionStateMachine state = new RegionStateMachine();
         private final Executor barrierExecutor;
 
         private Replica(Executor barrierExecutor) {
@@ -131,23 +128,8 @@ final class MemoryControlLog {
         }
 
         @Override
-        public RegionState getState() {
-            return state;
-        }
-
-        @Override
         public long getRegionTimeMillis() {
             return timeSource.getEpochMillis();
-        }
-
-        @Override
-        public boolean isClockValid() {
-            return isClockValid;
-        }
-
-        @Override
-        public boolean isLeader() {
-            return false;
         }
 
         /** A barrier that starts while the replica is cut off never completes. */
@@ -158,11 +140,6 @@ final class MemoryControlLog {
             }
             applyEntries();
             return CompletableFuture.runAsync(() -> {}, barrierExecutor);
-        }
-
-        @Override
-        public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
-            throw new UnsupportedOperationException("A gateway appends no rounds");
         }
 
         @Override

@@ -15,21 +15,17 @@ import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSink.Priority;
-import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;
-import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.LogUnavailableException;
@@ -194,9 +190,9 @@ class ReadingForwardingTest {
     }
 
     /** The real control and readings state machines of one region, on logs in memory. */
-    private final class Cell implements ControlPlane {
+    private final class Cell extends FakeControlPlane {
         final String name;
-        final RegionStateMachine state = new RegionStateMachine();
+
         ReadingsStateMachine readings;
         InMemoryLog log;
         ReadingSink localSink;
@@ -278,44 +274,8 @@ class ReadingForwardingTest {
         }
 
         @Override
-        public RegionState getState() {
-            return state;
-        }
-
-        @Override
         public long getRegionTimeMillis() {
             return toMillis(INTERVAL_COUNT);
-        }
-
-        @Override
-        public boolean isClockValid() {
-            return true;
-        }
-
-        @Override
-        public boolean isLeader() {
-            return true;
-        }
-
-        @Override
-        public CompletableFuture<Void> startReadBarrier() {
-            return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
-        public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
-            throw new UnsupportedOperationException("Forwarding appends no rounds");
-        }
-
-        @Override
-        public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
-            throw new UnsupportedOperationException("Forwarding submits no opt-outs");
-        }
-
-        private ControlResult applyEntry(ControlEntry.Builder entry) {
-            ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
-            assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);
-            return result;
         }
 
         private ReadingsStateMachine createStateMachine() throws IOException {

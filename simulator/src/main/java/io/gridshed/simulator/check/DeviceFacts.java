@@ -4,6 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.OperatorRecord;
 import java.util.ArrayList;
@@ -16,8 +17,10 @@ final class DeviceFacts {
      * Shared by all devices with equal attributes.
      *
      * @param regions the device's first region, and every region to which it may have been moved
+     * @param firstMoveMicros when its first move was sent, or {@link RunFacts#NEVER}
      */
-    record Attributes(List<String> regions, String feeder, boolean isExempt, boolean isOptedOut) {}
+    record Attributes(
+            List<String> regions, long firstMoveMicros, String feeder, boolean isExempt, boolean isOptedOut) {}
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<Attributes> attributes = new ArrayList<>();
@@ -29,7 +32,11 @@ final class DeviceFacts {
                 row -> addDevice(
                         row.deviceId(),
                         interner.intern(new Attributes(
-                                List.of(row.region()), row.feeder(), row.isExempt(), row.isOptedOut()))));
+                                List.of(row.region()),
+                                RunFacts.NEVER,
+                                row.feeder(),
+                                row.isExempt(),
+                                row.isOptedOut()))));
         if (attributes.isEmpty()) {
             throw new InvalidInputException("devices.csv is missing or has no rows");
         }
@@ -46,7 +53,12 @@ final class DeviceFacts {
                         .toList();
                 attributes.set(
                         device,
-                        interner.intern(new Attributes(regions, old.feeder(), old.isExempt(), old.isOptedOut())));
+                        interner.intern(new Attributes(
+                                regions,
+                                Math.min(old.firstMoveMicros(), attempt.sentMicros()),
+                                old.feeder(),
+                                old.isExempt(),
+                                old.isOptedOut())));
             }
         }
     }

@@ -2,6 +2,7 @@ package io.gridshed.simulator.check;
 
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTable;
 import io.gridshed.simulator.history.RunRecord;
 import java.nio.file.Path;

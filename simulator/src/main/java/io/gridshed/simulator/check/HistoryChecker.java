@@ -2,6 +2,7 @@ package io.gridshed.simulator.check;
 
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;
 import java.util.List;
 import java.util.function.Consumer;

@@ -3,6 +3,7 @@ package io.gridshed.simulator.check;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTable;
 import io.gridshed.simulator.history.RunRecord;
 import java.util.function.Consumer;

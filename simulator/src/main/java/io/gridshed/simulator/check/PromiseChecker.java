@@ -1,12 +1,12 @@
 package io.gridshed.simulator.check;
 
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,7 +62,7 @@ abstract class PromiseChecker {
     /** Names a row by the columns under which it can be found in the device log. */
     static String describeRow(DeviceLogRow row) {
         String text = "time_us=%d device_id=%s kind=%s"
-                .formatted(row.timeMicros(), row.deviceId(), row.kind().name().toLowerCase(Locale.ROOT));
+                .formatted(row.timeMicros(), row.deviceId(), EnumNames.formatConstant(row.kind()));
         LoggedCommand command = row.command();
         return command == null
                 ? text

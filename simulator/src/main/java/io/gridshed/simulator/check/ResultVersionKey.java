@@ -1,5 +1,6 @@
 package io.gridshed.simulator.check;
 
+import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import java.util.Objects;
@@ -8,7 +9,9 @@ import java.util.Objects;
 record ResultVersionKey(String eventId, String site, int version) {
     static ResultVersionKey fromManifest(ResultRecord manifest) {
         return new ResultVersionKey(
-                manifest.eventId(), Objects.requireNonNullElse(manifest.region(), "center"), manifest.version());
+                manifest.eventId(),
+                Objects.requireNonNullElse(manifest.region(), ClusterConfig.CENTER),
+                manifest.version());
     }
 
     static ResultVersionKey fromRow(ResultRowRecord row) {

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.RunRecord;

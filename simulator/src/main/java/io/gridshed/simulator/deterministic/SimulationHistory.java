@@ -1,10 +1,10 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.simulator.check.HistorySource;
 import io.gridshed.simulator.check.MemoryHistory;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTable;
 import io.gridshed.simulator.history.RunRecord;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import io.gridshed.api.cluster.Polling;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.http.NodeInfo;
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,7 +78,12 @@ public final class ServerStepRunner {
             }
             case ServerStep.Restart restart -> {
                 cluster.restartNodes(nodeIds, restart.disk());
-                recordFault(startedMicros, ServerStep.RESTART, nodeIds, List.of(), getKey(restart.disk()));
+                recordFault(
+                        startedMicros,
+                        ServerStep.RESTART,
+                        nodeIds,
+                        List.of(),
+                        EnumNames.formatConstant(restart.disk()));
             }
             case ServerStep.StepClock(var _, double offsetSeconds) -> {
                 nodeIds.forEach(id -> cluster.getClocks().stepClock(id, Math.round(offsetSeconds * 1000)));
@@ -127,7 +132,7 @@ public final class ServerStepRunner {
                 isPartitioned ? ServerStep.PARTITION_LINK : ServerStep.HEAL_LINK,
                 links.sourceIds(),
                 links.destinationIds(),
-                getKey(links.direction()));
+                EnumNames.formatConstant(links.direction()));
     }
 
     private List<String> selectNodeIds(ServerSelector selector) {
@@ -198,10 +203,6 @@ public final class ServerStepRunner {
         return nodeIds.stream()
                 .map(id -> new ServerFaultRecord.Server(id, config.getNode(id).site()))
                 .toList();
-    }
-
-    private static String getKey(Enum<?> value) {
-        return value.name().toLowerCase(Locale.ROOT);
     }
 
     private static void sleepSeconds(double seconds) throws InterruptedException {

@@ -3,10 +3,10 @@ package io.gridshed.simulator.history;
 import com.google.common.collect.ImmutableBiMap;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.core.format.EnumNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
     private static final int COMMAND_COLUMN_COUNT = 6;
     private static final ImmutableBiMap<DeviceLogKind, String> KIND_NAMES = Arrays.stream(DeviceLogKind.values())
-            .collect(ImmutableBiMap.toImmutableBiMap(
-                    kind -> kind, kind -> kind.name().toLowerCase(Locale.ROOT)));
+            .collect(ImmutableBiMap.toImmutableBiMap(kind -> kind, EnumNames::formatConstant));
 
     DeviceLogTable() {
         super(

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * Streams the files of a history directory, with the parts of all shards. An absent file has no records. A malformed
  * one is an {@link InvalidInputException} that names the file and line. Thread-safe.
  */
-public final class HistoryReader {
+public final class HistoryReader implements HistorySource {
     private final Path directory;
 
     public HistoryReader(Path directory) {
@@ -33,6 +33,7 @@ public final class HistoryReader {
     }
 
     /** Reads the run's parameters, and checks the format version. */
+    @Override
     public RunRecord readRun() {
         List<RunRecord> runs = readRecords(HistoryFile.RUN);
         if (runs.isEmpty() || runs.stream().distinct().count() > 1) {
@@ -46,12 +47,7 @@ public final class HistoryReader {
         return run;
     }
 
-    public <T> List<T> readRecords(HistoryFile<T> file) {
-        List<T> records = new ArrayList<>();
-        forEachRecord(file, records::add);
-        return records;
-    }
-
+    @Override
     public <T> void forEachRecord(HistoryFile<T> file, Consumer<T> consumer) {
         ObjectReader reader =
                 Mappers.JSON.readerFor(file.recordType()).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -80,6 +76,7 @@ public final class HistoryReader {
     }
 
     /** Reads all files of {@code table} on the calling thread. */
+    @Override
     public <T> void forEachRow(HistoryTable<T> table, Consumer<T> consumer) {
         listFiles(table).forEach(file -> forEachRow(table, file, consumer));
     }

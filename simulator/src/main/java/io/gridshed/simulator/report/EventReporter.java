@@ -50,7 +50,7 @@ final class EventReporter {
     }
 
     /** @param requests the event's requests that were not refused, in time order */
-    Report.Event buildEvent(List<OperatorRequest> requests, EventDevices devices) {
+    Report.Event buildEvent(List<RequestAttempts> requests, EventDevices devices) {
         String eventId = requests.getFirst().getEventId();
         long runEndMicros = run.startMicros() + (long) (run.durationSeconds() * MICROS_PER_SECOND);
         var schedule = EventSchedule.fromRequests(requests, runEndMicros);
@@ -87,10 +87,10 @@ final class EventReporter {
      * that lists the region, and only the region's result records when. A result outside these bounds is not believed.
      */
     private static long findEndMicros(
-            String region, List<OperatorRequest> requests, EventSchedule schedule, List<ResultRecord> results) {
+            String region, List<RequestAttempts> requests, EventSchedule schedule, List<ResultRecord> results) {
         List<OperatorRecord> cancels = requests.stream()
                 .filter(request -> request.hasAction(OperatorRecord.CANCEL_EVENT))
-                .map(OperatorRequest::answer)
+                .map(RequestAttempts::answer)
                 .toList();
         long latestMicros = cancels.stream()
                 .filter(cancel -> cancel.effectiveRegions().contains(region))

@@ -16,11 +16,11 @@ import java.util.TreeMap;
  */
 record EventSchedule(long startMicros, long endMicros, NavigableMap<Long, Double> targetMegawattsByMicros) {
     /** @param requests the event's requests that were not refused, in time order */
-    static EventSchedule fromRequests(List<OperatorRequest> requests, long runEndMicros) {
+    static EventSchedule fromRequests(List<RequestAttempts> requests, long runEndMicros) {
         long startMicros = requests.getFirst().getSentMicros();
         long endMicros = runEndMicros;
         NavigableMap<Long, Double> targets = new TreeMap<>();
-        for (OperatorRequest request : requests) {
+        for (RequestAttempts request : requests) {
             OperatorRecord answer = request.answer();
             if (request.hasAction(OperatorRecord.CANCEL_EVENT)) {
                 endMicros = Math.min(endMicros, request.getSentMicros());

@@ -21,7 +21,7 @@ public final class ReportBuilder {
     private final HistoryReader history;
     private final RunRecord run;
     private final RecordedDevices devices;
-    private final List<OperatorRequest> requests;
+    private final List<RequestAttempts> requests;
     private final LinkOutages outages;
     private final Map<String, EventDevices> events = new LinkedHashMap<>();
     private final List<StepReach> steps = new ArrayList<>();
@@ -30,7 +30,7 @@ public final class ReportBuilder {
         this.history = history;
         run = history.readRun();
         devices = new RecordedDevices(history);
-        requests = OperatorRequest.groupAttempts(history.readRecords(HistoryFile.OPERATOR));
+        requests = RequestAttempts.groupAttempts(history.readRecords(HistoryFile.OPERATOR));
         outages = new LinkOutages(devices.getCount());
     }
 
@@ -55,7 +55,7 @@ public final class ReportBuilder {
         List<Round> rounds = new ArrayList<>();
         history.forEachRecord(HistoryFile.ROUNDS, record -> rounds.add(Round.fromRecord(record, devices)));
         rounds.sort(Comparator.comparingLong(Round::epoch).thenComparingLong(Round::index));
-        for (OperatorRequest request : requests) {
+        for (RequestAttempts request : requests) {
             List<Round> eventRounds = rounds.stream()
                     .filter(round -> round.eventId().equals(request.getEventId()))
                     .toList();
@@ -96,7 +96,7 @@ public final class ReportBuilder {
         var reporter = new EventReporter(history, run, devices);
         List<Report.Event> reports = new ArrayList<>();
         events.forEach((eventId, eventDevices) -> {
-            List<OperatorRequest> accepted = requests.stream()
+            List<RequestAttempts> accepted = requests.stream()
                     .filter(request -> request.getEventId().equals(eventId) && request.mayHaveEffect())
                     .dropWhile(request -> !request.hasAction(OperatorRecord.SUBMIT_EVENT))
                     .toList();

@@ -21,7 +21,7 @@ final class StepReach {
     private static final long WINDOW_MICROS = 60_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final OperatorRequest request;
+    private final RequestAttempts request;
     private final boolean isCancel;
     private final Int2ObjectMap<Target> targets = new Int2ObjectOpenHashMap<>();
 
@@ -37,7 +37,7 @@ final class StepReach {
     }
 
     /** @param eventRounds the rounds of the request's event, in sequence number order */
-    StepReach(OperatorRequest request, List<Round> eventRounds) {
+    StepReach(RequestAttempts request, List<Round> eventRounds) {
         this.request = request;
         isCancel = request.hasAction(OperatorRecord.CANCEL_EVENT);
         if (!request.mayHaveEffect()) {

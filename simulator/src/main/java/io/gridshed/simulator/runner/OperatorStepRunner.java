@@ -31,7 +31,7 @@ final class OperatorStepRunner {
     private final Fleet fleet;
     private final long startMicros;
     /** The first request of each step, by step index. */
-    private final ConcurrentNavigableMap<Integer, OperatorRequest> requests = new ConcurrentSkipListMap<>();
+    private final ConcurrentNavigableMap<Integer, RepeatableRequest> requests = new ConcurrentSkipListMap<>();
 
     OperatorStepRunner(RequestSender sender, ResultRecorder results, Fleet fleet, long startMicros) {
         this.sender = sender;
@@ -42,7 +42,7 @@ final class OperatorStepRunner {
 
     void runStep(Step step, Step.ByOperator action, int stepIndex, Runnable startedCallback)
             throws IOException, InterruptedException {
-        List<OperatorRequest> batches = createRequests(step, action.step(), stepIndex);
+        List<RepeatableRequest> batches = createRequests(step, action.step(), stepIndex);
         if (!batches.isEmpty()) {
             requests.put(stepIndex, batches.getFirst());
         }
@@ -68,7 +68,7 @@ final class OperatorStepRunner {
         if (action instanceof OperatorStep.SubmitEvent submit) {
             sender.observeEvent(submit.eventId());
         }
-        for (OperatorRequest request : createRequests(step, action, stepIndex)) {
+        for (RepeatableRequest request : createRequests(step, action, stepIndex)) {
             String destinationRegion = request.getDestinationRegion();
             if (destinationRegion != null) {
                 fleet.recordMove(request.deviceIds(), destinationRegion);
@@ -82,7 +82,7 @@ final class OperatorStepRunner {
         return eventId.equals(OperatorStep.ALL) ? sender.getAcceptedEventIds() : List.of(eventId);
     }
 
-    private List<OperatorRequest> createRequests(Step step, OperatorStep action, int stepIndex) {
+    private List<RepeatableRequest> createRequests(Step step, OperatorStep action, int stepIndex) {
         String requestId = "run-" + startMicros + "-step-" + stepIndex;
         return switch (action) {
             case OperatorStep.SubmitEvent submit -> {
@@ -98,7 +98,7 @@ final class OperatorStepRunner {
                         submit.rampInSeconds(),
                         submit.priority(),
                         /* confirm= */ true);
-                yield List.of(new OperatorRequest(
+                yield List.of(new RepeatableRequest(
                         requestId, step, List.of(), client -> client.createEvent(requestId, request)));
             }
             case OperatorStep.AmendEvent amend -> {
@@ -107,12 +107,12 @@ final class OperatorStepRunner {
                         toInstant(amend.endAtSeconds()),
                         amend.restoreWindowSeconds(),
                         /* confirm= */ true);
-                yield List.of(new OperatorRequest(
+                yield List.of(new RepeatableRequest(
                         requestId, step, List.of(), client -> client.amendEvent(requestId, amend.eventId(), request)));
             }
             case OperatorStep.CancelEvent cancel -> {
                 var request = new CancelRequest(cancel.restoreWindowSeconds(), null);
-                yield List.of(new OperatorRequest(
+                yield List.of(new RepeatableRequest(
                         requestId,
                         step,
                         List.of(),
@@ -123,7 +123,7 @@ final class OperatorStepRunner {
                         requestId,
                         fleet.selectDeviceIds(exemption.devices(), stepIndex, step.saveAs()),
                         exemption.spreadSeconds(),
-                        (batchId, deviceIds) -> new OperatorRequest(
+                        (batchId, deviceIds) -> new RepeatableRequest(
                                 batchId,
                                 step,
                                 deviceIds,
@@ -135,7 +135,7 @@ final class OperatorStepRunner {
                         requestId,
                         fleet.selectDeviceIds(move.devices(), stepIndex, step.saveAs()),
                         move.spreadSeconds(),
-                        (batchId, deviceIds) -> new OperatorRequest(
+                        (batchId, deviceIds) -> new RepeatableRequest(
                                 batchId,
                                 step,
                                 deviceIds,
@@ -152,11 +152,11 @@ final class OperatorStepRunner {
     }
 
     /** Makes one request per second of {@code spreadSeconds}, or more if the API's size limit requires it. */
-    private static List<OperatorRequest> splitRequest(
+    private static List<RepeatableRequest> splitRequest(
             String requestId,
             List<String> deviceIds,
             double spreadSeconds,
-            BiFunction<String, List<String>, OperatorRequest> requestFactory) {
+            BiFunction<String, List<String>, RepeatableRequest> requestFactory) {
         long batchSize = (long) Math.ceil(deviceIds.size() / Math.max(1, spreadSeconds));
         List<List<String>> batches = Lists.partition(deviceIds, Math.clamp(batchSize, 1, Checks.MAX_ID_COUNT));
         return IntStream.range(0, batches.size())

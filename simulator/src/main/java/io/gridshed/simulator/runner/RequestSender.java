@@ -5,6 +5,7 @@ import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
@@ -15,7 +16,6 @@ import io.gridshed.simulator.scenario.Timeline;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -66,7 +66,7 @@ final class RequestSender {
                 .toList();
     }
 
-    void sendRequest(OperatorRequest request, double atSeconds, OperatorStep.Delivery delivery)
+    void sendRequest(RepeatableRequest request, double atSeconds, OperatorStep.Delivery delivery)
             throws InterruptedException {
         OperatorClient client = Objects.requireNonNull(
                 clientsBySite.get(Objects.requireNonNullElse(delivery.viaRegion(), ClusterConfig.CENTER)));
@@ -80,7 +80,11 @@ final class RequestSender {
         OperatorRecord.Outcome expected = delivery.expectedResponse();
         if (expected != null && !expected.name().equals(outcome.name())) {
             log.addViolation("%s at_s=%s: the outcome is %s, but expected_response=%s"
-                    .formatted(request.getAction(), atSeconds, getKey(outcome), getKey(expected)));
+                    .formatted(
+                            request.getAction(),
+                            atSeconds,
+                            EnumNames.formatConstant(outcome),
+                            EnumNames.formatConstant(expected)));
         }
         String destinationRegion = request.getDestinationRegion();
         if (destinationRegion != null && outcome != Outcome.REFUSED) {
@@ -89,7 +93,7 @@ final class RequestSender {
     }
 
     private Outcome sendAttempt(
-            OperatorClient client, OperatorRequest request, double atSeconds, boolean isResponseDropped) {
+            OperatorClient client, RepeatableRequest request, double atSeconds, boolean isResponseDropped) {
         if (request.getAction().equals(OperatorRecord.SUBMIT_EVENT)) {
             submittedEventIds.add(Objects.requireNonNull(request.getEventId()));
         } else {
@@ -119,14 +123,10 @@ final class RequestSender {
                         request.getAction(),
                         Objects.requireNonNullElse(
                                 request.getEventId(), request.deviceIds().size() + " devices"),
-                        getKey(response.outcome()),
+                        EnumNames.formatConstant(response.outcome()),
                         (receivedMicros - sentMicros) / 1000,
                         response.pendingRegions().isEmpty() ? "" : ", pending in " + response.pendingRegions(),
                         response.detail() == null ? "" : " (" + response.detail() + ")"));
         return response.outcome();
-    }
-
-    private static String getKey(Enum<?> outcome) {
-        return outcome.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * The storage engine behind the readings state machine. It needs no durability of its own: it starts empty, and the
- * log restores a snapshot and replays what follows. Any thread may call {@link #fillBlock}; only the apply thread calls the
- * other methods.
+ * log restores a snapshot and replays what follows. Any thread may call {@link #fillBlock}; only the apply thread
+ * calls the other methods.
  */
 public interface ReadingStore extends AutoCloseable {
     /** Stores {@code batch}, whose index exceeds all earlier ones. Blocks while the disk is behind. */

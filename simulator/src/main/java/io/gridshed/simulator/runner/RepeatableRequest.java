@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param step the step that first sent it
  */
-record OperatorRequest(
+record RepeatableRequest(
         String requestId, Step step, List<String> deviceIds, Function<OperatorClient, OperationResponse> call) {
 
     String getAction() {

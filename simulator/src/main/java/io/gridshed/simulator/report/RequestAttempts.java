@@ -16,21 +16,21 @@ import java.util.Set;
  * @param first the first attempt
  * @param answer the first attempt with a known outcome, or else the last one
  */
-record OperatorRequest(OperatorRecord first, OperatorRecord answer) {
+record RequestAttempts(OperatorRecord first, OperatorRecord answer) {
     private static final Set<String> EVENT_ACTIONS =
             Set.of(OperatorRecord.SUBMIT_EVENT, OperatorRecord.AMEND_EVENT, OperatorRecord.CANCEL_EVENT);
 
     /** Returns the requests in the order of their first attempts. */
-    static List<OperatorRequest> groupAttempts(List<OperatorRecord> attempts) {
-        Map<String, OperatorRequest> requests = new LinkedHashMap<>();
+    static List<RequestAttempts> groupAttempts(List<OperatorRecord> attempts) {
+        Map<String, RequestAttempts> requests = new LinkedHashMap<>();
         attempts.stream()
                 .filter(attempt -> EVENT_ACTIONS.contains(attempt.action()) && attempt.eventId() != null)
                 .sorted(comparingLong(OperatorRecord::sentMicros))
                 .forEach(attempt -> requests.merge(
                         attempt.requestId(),
-                        new OperatorRequest(attempt, attempt),
+                        new RequestAttempts(attempt, attempt),
                         (earlier, _) -> earlier.answer.outcome() == Outcome.UNKNOWN
-                                ? new OperatorRequest(earlier.first, attempt)
+                                ? new RequestAttempts(earlier.first, attempt)
                                 : earlier));
         return List.copyOf(requests.values());
     }

@@ -1,13 +1,10 @@
-package io.gridshed.simulator.check;
+package io.gridshed.simulator.history;
 
-import io.gridshed.simulator.history.HistoryFile;
-import io.gridshed.simulator.history.HistoryTable;
-import io.gridshed.simulator.history.RunRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A history as the checkers read it: a directory, or a {@link MemoryHistory}. */
+/** A history that can be read: from a directory, or from memory. */
 public interface HistorySource {
     RunRecord readRun();
 
