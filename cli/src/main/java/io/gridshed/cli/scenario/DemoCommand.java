@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,12 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--keep", description = "Leave the cluster and the fleet running afterwards, until Ctrl-C.")
     private boolean isKept;
 
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Replaces any key of the demo's scenario, as in 'scenario run'.")
+    private Map<String, String> valuesByKey = new LinkedHashMap<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter output = command.commandLine().getOut();
@@ -78,15 +85,15 @@ public final class DemoCommand implements Callable<Integer> {
     private ScenarioFiles.Overrides chooseSize(PrintWriter output) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (coreCount >= MIN_REPLICATED_CORE_COUNT) {
-            return new ScenarioFiles.Overrides(null, deviceCount, Map.of());
+            return new ScenarioFiles.Overrides(null, deviceCount, valuesByKey);
         }
         output.printf(
                 "With %d cores the demo runs one node per site. It needs %d cores for three.%n",
                 coreCount, MIN_REPLICATED_CORE_COUNT);
+        valuesByKey.putIfAbsent("cluster.nodes_per_region", "1");
+        valuesByKey.putIfAbsent("cluster.center_nodes", "1");
         return new ScenarioFiles.Overrides(
-                null,
-                Objects.requireNonNullElse(deviceCount, SMALL_DEVICE_COUNT),
-                Map.of("cluster.nodes_per_region", "1", "cluster.center_nodes", "1"));
+                null, Objects.requireNonNullElse(deviceCount, SMALL_DEVICE_COUNT), valuesByKey);
     }
 
     private int runDemo(ScenarioFiles.Resolved resolved, Path outputDirectory, PrintWriter output)
