@@ -30,6 +30,7 @@ final class FaultTimeline {
     private final SetMultimap<String, Server> serversBySite = HashMultimap.create();
     private final Map<String, RangeSet<Long>> cutOffPeriods = new HashMap<>();
     private final Map<String, RangeSet<Long>> outagePeriods = new HashMap<>();
+    private final RangeSet<Long> partitionPeriods = TreeRangeSet.create();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Server> stoppedServers = new HashSet<>();
     private final Set<Server> skewedServers = new HashSet<>();
@@ -64,7 +65,14 @@ final class FaultTimeline {
         return !getOutagePeriods(region).intersects(Range.closed(fromMicros, toMicros));
     }
 
+    /** Returns whether all of {@code regions} had a quorum and could reach each other throughout the closed period. */
+    boolean areConnected(List<String> regions, long fromMicros, long toMicros) {
+        return !partitionPeriods.intersects(Range.closed(fromMicros, toMicros))
+                && regions.stream().allMatch(region -> canServe(region, fromMicros, toMicros));
+    }
+
     private void addRecord(ServerFaultRecord record) {
+        boolean wasPartitioned = !blockedLinks.isEmpty();
         Map<String, Boolean> hadOutage = new HashMap<>();
         getSites().forEach(site -> hadOutage.put(site, mayLackQuorum(site)));
         switch (record.action()) {
@@ -78,6 +86,11 @@ final class FaultTimeline {
             case ServerStep.PARTITION_LINK -> blockedLinks.addAll(listLinks(record));
             case ServerStep.HEAL_LINK -> blockedLinks.removeAll(listLinks(record));
             default -> {}
+        }
+        if (!blockedLinks.isEmpty()) {
+            partitionPeriods.add(Range.atLeast(record.startedMicros()));
+        } else if (wasPartitioned) {
+            partitionPeriods.remove(Range.atLeast(record.completedMicros() + RECOVERY_MICROS));
         }
         for (String site : getSites()) {
             if (countImpairedServers(site) == 0) {

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -47,6 +46,12 @@ final class ReadingCountChecker extends PromiseChecker {
 
     /** Only an injected implausible reading yields such a sum. Results rightly leave that reading out. */
     private static final long IMPOSSIBLE_WATT_HOURS = 5_000_000;
+
+    /** A region has forwarded a moved device's reading this long after it acknowledged it, if it can reach the owner. */
+    private static final long FORWARDING_MICROS = 30 * RunFacts.MICROS_PER_SECOND;
+
+    /** The regions must have been connected for this long, after the recovery from any earlier fault. */
+    private static final long CONNECTED_MICROS = 5 * RunFacts.MICROS_PER_SECOND;
 
     private final int intervalSeconds;
     private final Map<ResultVersionKey, Version> versions = new HashMap<>();
@@ -84,7 +89,7 @@ final class ReadingCountChecker extends PromiseChecker {
         List<Version> all = new ArrayList<>(versions.values());
         facts.source.forEachRow(HistoryTables.ACKNOWLEDGED_READINGS, readings -> {
             int device = facts.devices.getIndex(readings.deviceId());
-            all.forEach(version -> addReadings(version, version.rows.get(device), readings));
+            all.forEach(version -> addReadings(version, device, readings));
         });
         for (Version version : all) {
             version.rows.int2ObjectEntrySet().fastForEach(entry -> {
@@ -124,29 +129,53 @@ final class ReadingCountChecker extends PromiseChecker {
         }
     }
 
-    private void addReadings(Version version, @Nullable Row row, AcknowledgedReadingsRow readings) {
+    private void addReadings(Version version, int device, AcknowledgedReadingsRow readings) {
+        Row row = version.rows.get(device);
         long startSeconds = readings.firstIntervalStartSeconds();
         long endSeconds = startSeconds + (long) readings.readingCount() * readings.intervalSeconds();
         long overlapSeconds = Math.min(endSeconds, version.endSeconds) - Math.max(startSeconds, version.startSeconds);
         if (row == null || overlapSeconds <= 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
             return;
         }
-        if (readings.timeMicros() < version.requestedMicros) {
-            row.requiredCount += (int) (overlapSeconds / intervalSeconds);
-        }
+        long requiredEndSeconds = Math.min(endSeconds, getRequiredEndSeconds(version, device, readings.timeMicros()));
+        row.requiredCount += (int)
+                (Math.max(0, requiredEndSeconds - Math.max(startSeconds, version.startSeconds)) / intervalSeconds);
         if (overlapSeconds == endSeconds - startSeconds) {
             row.knownCount += readings.readingCount();
             row.knownWattHours += readings.energyWattHours();
         }
     }
 
+    /**
+     * Returns the time up to which {@code version} must count the readings acknowledged at {@code acknowledgedMicros}.
+     * Of a moved device, those before its first move belong to its first region, whichever region acknowledged them.
+     */
+    private long getRequiredEndSeconds(Version version, int device, long acknowledgedMicros) {
+        long requestedMicros = version.requestedMicros;
+        if (acknowledgedMicros >= requestedMicros) {
+            return version.startSeconds;
+        }
+        DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
+        if (attributes.regions().size() == 1) {
+            return version.endSeconds;
+        }
+        boolean hasArrived = acknowledgedMicros < attributes.firstMoveMicros()
+                || (acknowledgedMicros + FORWARDING_MICROS < requestedMicros
+                        && facts.faults.areConnected(
+                                attributes.regions(), requestedMicros - CONNECTED_MICROS, requestedMicros));
+        long ownedEndSeconds =
+                (attributes.firstMoveMicros() - RunFacts.SERVER_SKEW_MICROS) / RunFacts.MICROS_PER_SECOND;
+        return hasArrived && version.key.site().equals(attributes.regions().getFirst())
+                ? Math.min(version.endSeconds, ownedEndSeconds)
+                : version.startSeconds;
+    }
+
     private void checkRow(Version version, int device, Row row) {
         long windowCount = (version.endSeconds - version.startSeconds) / intervalSeconds;
-        // Some readings of such a device may belong to another region or another event.
-        boolean mayShareReadings = facts.devices.getRegions(device).size() > 1
-                || selectedByEventId.entrySet().stream()
-                        .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
-                                && entry.getValue().contains(device));
+        // Some readings of such a device may belong to another event.
+        boolean mayShareReadings = selectedByEventId.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
+                        && entry.getValue().contains(device));
         long minimumCount = mayShareReadings ? 0 : row.requiredCount;
         checkCase(
                 row.readingCount >= minimumCount && row.readingCount <= windowCount,

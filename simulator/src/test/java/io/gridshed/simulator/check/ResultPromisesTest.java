@@ -1,5 +1,7 @@
 package io.gridshed.simulator.check;
 
+import io.gridshed.simulator.fault.ServerStep;
+import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,39 @@ class ResultPromisesTest {
             createMeteredHistory(200)
                     .addResultRow("E1", 10, 30, 2)
                     .assertViolates("reading_count=2, but 3 were acknowledged", Promise.P7);
+        }
+
+        @Test
+        void detectsReadingThatStayedInTheRegionToWhichItsDeviceMoved() {
+            createMeteredHistory(200)
+                    .moveDevice(190, "n1", "south")
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertViolates("reading_count=2, but 3 were acknowledged", Promise.P7);
+        }
+
+        @Test
+        void acceptsRowWithoutReadingAfterTheMove() {
+            createMeteredHistory(200)
+                    .moveDevice(150, "n1", "south")
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertKeeps(Promise.P7);
+        }
+
+        @Test
+        void acceptsRowWithoutReadingThatMayStillBeForwarded() {
+            createMeteredHistory(280)
+                    .moveDevice(190, "n1", "south")
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertKeeps(Promise.P7);
+            createMeteredHistory(200)
+                    .moveDevice(190, "n1", "south")
+                    .addFault(
+                            195,
+                            ServerStep.PARTITION_LINK,
+                            HistoryBuilder.NORTH_NODES,
+                            List.of("south-1", "south-2", "south-3"))
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertKeeps(Promise.P7);
         }
 
         @Test
