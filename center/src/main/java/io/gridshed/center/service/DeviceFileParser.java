@@ -29,6 +29,7 @@ final class DeviceFileParser {
 
     private final CsvReader reader;
     private final List<String> regions;
+    private final Set<String> programs;
     private final DeviceDirectory directory;
     private final DeviceIdTable seenIds = new DeviceIdTable();
     private final IntColumn lineNumbers = new IntColumn();
@@ -84,7 +85,8 @@ final class DeviceFileParser {
         }
     }
 
-    DeviceFileParser(CsvReader reader, List<String> regions, DeviceDirectory directory) {
+    DeviceFileParser(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory) {
+        this.programs = programs;
         this.reader = reader;
         this.regions = regions;
         this.directory = directory;
@@ -153,7 +155,7 @@ final class DeviceFileParser {
                 .setHomeId(homeId.isPresent() ? checkIdentifier(homeId, homeId.getOptionalText()) : device.getHomeId())
                 .setSubstation(substation.parseName(device.getSubstation()))
                 .setFeeder(feeder.parseName(device.getFeeder()))
-                .setProgram(program.parseName(device.getProgram()))
+                .setProgram(parseProgram(device.getProgram()))
                 .setComfortMinimumTenths(parseComfortBound(comfortMin, type, device.getComfortMinimumTenths()))
                 .setComfortMaximumTenths(parseComfortBound(comfortMax, type, device.getComfortMaximumTenths()));
         if (device.getComfortMaximumTenths() != 0
@@ -162,6 +164,15 @@ final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         return device.build();
+    }
+
+    /** A device of an undefined program would have no limits. */
+    private String parseProgram(String enrolledName) {
+        String name = program.parseName(enrolledName);
+        if (!name.isEmpty() && !name.equals(enrolledName) && !programs.contains(name)) {
+            throw program.column.createError("is not one of " + programs + "; define it first with 'program set'");
+        }
+        return name;
     }
 
     /** The limit for thermostats rejects degrees Fahrenheit, which would disable the protection. */

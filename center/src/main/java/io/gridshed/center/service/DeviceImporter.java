@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import com.google.common.collect.ImmutableSet;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.node.Futures;
@@ -11,6 +12,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.region.proto.Program;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
@@ -73,7 +75,12 @@ public final class DeviceImporter {
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " registry changes are undelivered");
             }
             try (CsvReader reader = CsvReader.openReader(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
-                staged.stageRows(reader, regions, replica.readState(CenterState::getDirectory));
+                Set<String> programs = replica
+                        .readState(state -> state.getPolicies().listPrograms())
+                        .stream()
+                        .map(Program::getName)
+                        .collect(ImmutableSet.toImmutableSet());
+                staged.stageRows(reader, regions, programs, replica.readState(CenterState::getDirectory));
             }
             var run = new ImportRun(staged, isDryRun, listener);
             if (isDryRun) {

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -52,8 +53,9 @@ final class StagedImport implements Closeable {
     }
 
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
-    void stageRows(CsvReader reader, List<String> regions, DeviceDirectory directory) throws IOException {
-        var parser = new DeviceFileParser(reader, regions, directory);
+    void stageRows(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory)
+            throws IOException {
+        var parser = new DeviceFileParser(reader, regions, programs, directory);
         ignoredColumns = reader.getIgnoredColumns();
         while (reader.nextRow()) {
             if (getRowCount() == MAX_ROW_COUNT) {

@@ -14,12 +14,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DeviceFileParserTest {
-    private static final String HEADER = "device_id,region,device_type,rated_kw,feeder,comfort_min,comfort_max\n";
+    private static final String HEADER =
+            "device_id,region,device_type,rated_kw,feeder,comfort_min,comfort_max,program\n";
 
     @Test
     void convertsKilowattsAndComfortLimits() throws IOException {
@@ -47,10 +49,11 @@ class DeviceFileParserTest {
                 "d2,north,thermostat,1,,65,78 # comfort_min='65' must be from 0 to 45 degrees Celsius",
                 "d2,north,thermostat,1,,26,20 # comfort_max=20.0 must be above comfort_min=26.0",
                 "d2,north,battery,1,ELM,, # feeder='ELM' is spelled 'Elm' in an earlier row",
+                "d2,north,battery,1,,,,sumer # program='sumer' is not one of [summer]",
                 "d1,north,battery,1,,, # device_id='d1' is also on line 2"
             })
     void namesTheLineAndValueOfADefect(String row, String expectedMessage) {
-        assertThatThrownBy(() -> parseRows("d1,north,battery,5,Elm,,\n" + row))
+        assertThatThrownBy(() -> parseRows("d1,north,battery,5,Elm,,,summer\n" + row))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageStartingWith("devices.csv, line 3: " + expectedMessage);
     }
@@ -66,7 +69,10 @@ class DeviceFileParserTest {
         var input = new ByteArrayInputStream((HEADER + rows).getBytes(UTF_8));
         try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
             var parser = new DeviceFileParser(
-                    reader, List.of("north"), new CenterState(new ResultVersionChains()).getDirectory());
+                    reader,
+                    List.of("north"),
+                    Set.of("summer"),
+                    new CenterState(new ResultVersionChains()).getDirectory());
             List<DeviceRecord> devices = new ArrayList<>();
             while (reader.nextRow()) {
                 devices.add(parser.parseRow().device());

@@ -1,5 +1,6 @@
 package io.gridshed.cli.device;
 
+import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.ProgramDefinition;
@@ -20,7 +21,9 @@ import picocli.CommandLine.Parameters;
         description = "Set and list the limits of programs.",
         subcommands = {ProgramCommand.SetLimits.class, ProgramCommand.ListPrograms.class})
 public final class ProgramCommand {
-    @Command(name = "set", description = "Replace all limits of a program. An option that is left out means no limit.")
+    @Command(
+            name = "set",
+            description = "Define a program, or change its limits. An option that is left out keeps its value.")
     static final class SetLimits extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "As in the program column of the device file.")
         private String name = "";
@@ -52,9 +55,22 @@ public final class ProgramCommand {
                 description = "Events are counted from this time.")
         private @Nullable Instant seasonStart;
 
+        @Option(names = "--clear", description = "Remove the limits that are left out.")
+        private boolean shouldClear;
+
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            var limits = new ProgramLimits(maxEventsPerSeason, maxEventDurationS, minRestS, seasonStart);
+            ProgramLimits current =
+                    client.listAll(ApiRequest.createRequest("GET", "/v1/programs"), ProgramDefinition.class).stream()
+                            .filter(program -> !shouldClear && program.name().equals(name))
+                            .map(ProgramDefinition::limits)
+                            .findFirst()
+                            .orElse(new ProgramLimits(null, null, null, null));
+            var limits = new ProgramLimits(
+                    maxEventsPerSeason == null ? current.maxEventsPerSeason() : maxEventsPerSeason,
+                    maxEventDurationS == null ? current.maxEventDurationS() : maxEventDurationS,
+                    minRestS == null ? current.minRestS() : minRestS,
+                    seasonStart == null ? current.seasonStart() : seasonStart);
             return client.putProgram(idempotencyKey, name, limits);
         }
     }

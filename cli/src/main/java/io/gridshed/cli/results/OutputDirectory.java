@@ -1,6 +1,7 @@
 package io.gridshed.cli.results;
 
 import static io.gridshed.api.operator.Checks.checkInput;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -10,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** A directory that appears whole or not at all. Its files are written to a temporary sibling. */
+/** A directory that appears whole or not at all, and that only its owner can read. It is a temporary sibling until then. */
 final class OutputDirectory implements Closeable {
     private final Path target;
     private final Path staging;
@@ -23,8 +24,7 @@ final class OutputDirectory implements Closeable {
                 "--output=" + directory + " exists and is not an empty directory");
         target = directory.toAbsolutePath().normalize();
         MoreFiles.createParentDirectories(target);
-        staging = Files.createDirectory(target.resolveSibling(
-                target.getFileName() + ".partial-" + ProcessHandle.current().pid()));
+        staging = Files.createTempDirectory(requireNonNull(target.getParent()), target.getFileName() + ".partial-");
     }
 
     Path getStagingDirectory() {

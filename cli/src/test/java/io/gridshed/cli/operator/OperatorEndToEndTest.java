@@ -301,6 +301,10 @@ class OperatorEndToEndTest {
         cluster.runForJson("program set summer --max-events-per-season 15 --max-event-duration 4h");
 
         assertThat(cluster.runCli("program list").out()).containsPattern("summer +15 +14400 +- +-");
+        cluster.runForJson("program set summer --min-rest 1h");
+        assertThat(cluster.runCli("program list").out()).containsPattern("summer +15 +14400 +3600 +-");
+        cluster.runForJson("program set summer --min-rest 1h --clear");
+        assertThat(cluster.runCli("program list").out()).containsPattern("summer +- +- +3600 +-");
     }
 
     @Test
