@@ -8,6 +8,7 @@ import io.gridshed.simulator.report.Report;
 import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
+import io.gridshed.simulator.runner.SimulatorWarmUp;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
@@ -76,6 +77,7 @@ public final class BenchCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         Scenario scenario = resolved.scenario();
         ClusterDirectory clusterDirectory = ScenarioRunner.prepareOutput(resolved, runDirectory);
+        SimulatorWarmUp.warmUpSimulator(resolved, Shard.WHOLE_FLEET, runDirectory, progress);
         CpuSeries serverCpu;
         long heapBytes;
         try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);

@@ -10,6 +10,7 @@ import io.gridshed.simulator.runner.ExistingDeployment;
 import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
+import io.gridshed.simulator.runner.SimulatorWarmUp;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,6 +84,7 @@ final class RunCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
         ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
+        SimulatorWarmUp.warmUpSimulator(resolved, shard, outputDirectory, progress);
         try (Deployment deployment = dataDirectory == null
                 ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
