@@ -19,7 +19,7 @@ record BenchmarkResult(Report report, double startSeconds, CpuSeries serverCpu, 
         List<String> lines = new ArrayList<>();
         lines.add(formatText("%s: %,d devices, %d violations", name, report.deviceCount(), report.violationCount()));
         lines.add(
-                "step               selected  p50_s  p95_s  p99_s worst_p95_s worst_p99_s cores_before us_per_command");
+                "step               selected first_s  p50_s  p95_s  p99_s worst_p95_s worst_p99_s cores_before us_per_command");
         report.steps().forEach(step -> lines.add(formatStep(step)));
         for (Report.Event event : report.events()) {
             Double verified = event.verifiedShedKilowattHours();
@@ -40,6 +40,10 @@ record BenchmarkResult(Report report, double startSeconds, CpuSeries serverCpu, 
                     backlog.drainSeconds(),
                     backlog.linkUpToCurrentStateP95Seconds()));
         }
+        report.statusLatency()
+                .forEach((subject, latency) -> lines.add(formatText(
+                        "%s status: %d requests, p50 %.0f ms, p99 %.0f ms",
+                        subject, latency.requestCount(), 1e3 * latency.p50Seconds(), 1e3 * latency.p99Seconds())));
         lines.add(formatText("live heap: %.0f bytes per device and node", heapBytesPerDevice));
         for (SimulatorRecord simulator : report.simulators()) {
             lines.add(formatText(
@@ -54,9 +58,10 @@ record BenchmarkResult(Report report, double startSeconds, CpuSeries serverCpu, 
     private String formatStep(Report.Step step) {
         double stepSeconds = startSeconds + step.atSeconds().doubleValue();
         return formatText(
-                "%-17s %,9d %6.2f %6.2f %6.2f %11.2f %11.2f %12.1f %14.1f",
+                "%-17s %,9d %7.2f %6.2f %6.2f %6.2f %11.2f %11.2f %12.1f %14.1f",
                 step.action() + " " + step.eventId(),
                 step.selectedCount(),
+                toNumber(step.worstRegionFirstAppliedSeconds()),
                 toNumber(step.reachP50Seconds()),
                 toNumber(step.reachP95Seconds()),
                 toNumber(step.reachP99Seconds()),

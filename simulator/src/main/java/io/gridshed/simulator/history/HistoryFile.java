@@ -12,6 +12,8 @@ public record HistoryFile<T>(String baseName, Class<T> recordType, boolean isCom
     public static final HistoryFile<RoundRecord> ROUNDS = new HistoryFile<>("rounds", RoundRecord.class, true);
     public static final HistoryFile<EventStatusRecord> EVENT_STATUS =
             new HistoryFile<>("event-status", EventStatusRecord.class, false);
+    public static final HistoryFile<StatusLatencyRecord> STATUS_LATENCY =
+            new HistoryFile<>("status-latency", StatusLatencyRecord.class, false);
     public static final HistoryFile<ResultRecord> RESULTS = new HistoryFile<>("manifests", ResultRecord.class, false);
     public static final HistoryFile<ResultRowRecord> RESULT_ROWS =
             new HistoryFile<>("result-rows", ResultRowRecord.class, true);

@@ -21,6 +21,7 @@ public record Report(
         List<Step> steps,
         List<Event> events,
         Backlog backlog,
+        Map<String, StatusLatency> statusLatency,
         List<SimulatorRecord> simulators) {
 
     /**
@@ -40,6 +41,10 @@ public record Report(
             @JsonProperty("response_s") double responseSeconds,
             int selectedCount,
             int onlineCount,
+
+            @JsonProperty("worst_region_first_applied_s") @Nullable
+            Double worstRegionFirstAppliedSeconds,
+
             @JsonProperty("reach_p50_s") @Nullable Double reachP50Seconds,
             @JsonProperty("reach_p95_s") @Nullable Double reachP95Seconds,
             @JsonProperty("reach_p99_s") @Nullable Double reachP99Seconds,
@@ -101,4 +106,10 @@ public record Report(
             @JsonProperty("link_up_to_current_state_p95_s") double linkUpToCurrentStateP95Seconds,
             int deviceCount,
             int interruptedDeviceCount) {}
+
+    /** The latency of the status requests for one subject, {@code event} or {@code device}, while an event ran. */
+    public record StatusLatency(
+            int requestCount,
+            @JsonProperty("p50_s") double p50Seconds,
+            @JsonProperty("p99_s") double p99Seconds) {}
 }

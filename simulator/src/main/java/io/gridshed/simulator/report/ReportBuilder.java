@@ -1,5 +1,6 @@
 package io.gridshed.simulator.report;
 
+import com.google.common.collect.Maps;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.HistoryFile;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Computes a {@link Report} from a history alone, in one parallel pass over the device logs. */
 public final class ReportBuilder {
@@ -48,6 +50,7 @@ public final class ReportBuilder {
                 builder.buildSteps(),
                 builder.buildEvents(),
                 BacklogReporter.buildBacklog(history, builder.devices, builder.outages),
+                builder.buildStatusLatency(),
                 history.readRecords(HistoryFile.SIMULATOR));
     }
 
@@ -90,6 +93,21 @@ public final class ReportBuilder {
                 .map(step -> step.buildStep(
                         run, outages, Objects.requireNonNull(events.get(step.getEventId())), devices.getCount()))
                 .toList();
+    }
+
+    private Map<String, Report.StatusLatency> buildStatusLatency() {
+        Map<String, Samples> latencies = new TreeMap<>();
+        history.forEachRecord(
+                HistoryFile.STATUS_LATENCY,
+                request -> latencies
+                        .computeIfAbsent(request.subject(), _ -> new Samples())
+                        .addValue((request.receivedMicros() - request.sentMicros()) / 1e6));
+        return new TreeMap<>(Maps.transformValues(
+                latencies,
+                samples -> new Report.StatusLatency(
+                        samples.getCount(),
+                        Objects.requireNonNull(samples.getPercentile(50)),
+                        Objects.requireNonNull(samples.getPercentile(99)))));
     }
 
     private List<Report.Event> buildEvents() {

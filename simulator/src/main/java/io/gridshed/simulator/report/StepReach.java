@@ -29,7 +29,7 @@ final class StepReach {
     private static final class Target {
         final Round round;
         long confirmedMicros = NEVER;
-        boolean hasApplied;
+        long appliedMicros = NEVER;
 
         Target(Round round) {
             this.round = round;
@@ -65,7 +65,7 @@ final class StepReach {
         if (target == null || !isReachedBy(target, command)) {
             return;
         }
-        target.hasApplied = true;
+        target.appliedMicros = Math.min(target.appliedMicros, row.timeMicros());
         if (row.kind() == DeviceLogKind.CONFIRMED) {
             target.confirmedMicros = Math.min(target.confirmedMicros, row.timeMicros());
         }
@@ -75,6 +75,7 @@ final class StepReach {
         long sentMicros = request.getSentMicros();
         var fleetLatencies = new Samples();
         Map<String, Samples> regionLatencies = new TreeMap<>();
+        Map<String, Double> firstAppliedSecondsByRegion = new TreeMap<>();
         int selectedCount = 0;
         int confirmedCount = 0;
         for (Int2ObjectMap.Entry<Target> entry : targets.int2ObjectEntrySet()) {
@@ -83,6 +84,10 @@ final class StepReach {
                 continue; // An opt-out, an exemption or an earlier request had released it.
             }
             selectedCount++;
+            if (target.appliedMicros != NEVER && target.appliedMicros >= sentMicros) {
+                firstAppliedSecondsByRegion.merge(
+                        target.round.region(), (target.appliedMicros - sentMicros) / 1e6, Math::min);
+            }
             confirmedCount += target.confirmedMicros <= sentMicros + WINDOW_MICROS ? 1 : 0;
             if (isOnline(entry.getIntKey(), outages)) {
                 double seconds = target.confirmedMicros == NEVER
@@ -103,6 +108,9 @@ final class StepReach {
                 (request.answer().receivedMicros() - sentMicros) / 1e6,
                 selectedCount,
                 fleetLatencies.getCount(),
+                firstAppliedSecondsByRegion.values().stream()
+                        .max(Double::compare)
+                        .orElse(null),
                 fleetLatencies.getPercentile(50),
                 fleetLatencies.getPercentile(95),
                 fleetLatencies.getPercentile(99),
@@ -144,7 +152,7 @@ final class StepReach {
         return (int) IntStream.range(0, deviceCount)
                 .filter(device -> {
                     Target target = targets.get(device);
-                    return event.holdsCurtailment(device) || (target != null && !target.hasApplied);
+                    return event.holdsCurtailment(device) || (target != null && target.appliedMicros == NEVER);
                 })
                 .filter(device -> isOnline(device, outages))
                 .count();

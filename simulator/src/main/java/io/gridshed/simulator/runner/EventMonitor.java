@@ -9,10 +9,12 @@ import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RoundStatus;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;
+import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
+import io.gridshed.simulator.history.StatusLatencyRecord;
 import io.gridshed.simulator.scenario.Step;
 import io.gridshed.simulator.scenario.Timeline;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -37,6 +40,9 @@ final class EventMonitor implements AutoCloseable {
     /** Shards are equal samples of the fleet, so this factor extrapolates from one to all. */
     private final int shardCount;
 
+    private final int deviceCount;
+    private final SplittableRandom random = new SplittableRandom(0);
+
     private final HistoryWriter history;
     private final RunLog log;
     private final Map<String, Integer> printedRoundByEventId = new HashMap<>();
@@ -49,12 +55,14 @@ final class EventMonitor implements AutoCloseable {
             Supplier<List<String>> eventIdSource,
             Fleet fleet,
             Shard shard,
+            int deviceCount,
             HistoryWriter history,
             RunLog log) {
         this.center = center;
         this.eventIdSource = eventIdSource;
         this.fleet = fleet;
         shardCount = shard.count();
+        this.deviceCount = deviceCount;
         this.history = history;
         this.log = log;
     }
@@ -117,6 +125,7 @@ final class EventMonitor implements AutoCloseable {
                 for (String eventId : eventIdSource.get()) {
                     if (!endedEventIds.contains(eventId)) {
                         findStatus(eventId).ifPresent(this::recordStatus);
+                        pollDevice();
                     }
                 }
             }
@@ -159,11 +168,28 @@ final class EventMonitor implements AutoCloseable {
     }
 
     private Optional<EventStatus> findStatus(String eventId) {
+        return fetchStatus("event", () -> center.getEventStatus(eventId));
+    }
+
+    /** Reads a device's status only to measure the latency. */
+    private void pollDevice() {
+        String deviceId = Population.formatDeviceId(random.nextInt(deviceCount));
+        var _ = fetchStatus("device", () -> center.getDevice(deviceId));
+    }
+
+    private <T> Optional<T> fetchStatus(String subject, Supplier<T> request) {
+        long sentMicros = ReferenceClock.getMicros();
         try {
-            return Optional.of(center.getEventStatus(eventId));
+            return Optional.of(request.get());
         } catch (ProblemException _) {
             // Faults make the center unavailable at times; the next poll tries again.
             return Optional.empty();
+        } finally {
+            if (!Thread.currentThread().isInterrupted()) {
+                history.appendRecord(
+                        HistoryFile.STATUS_LATENCY,
+                        new StatusLatencyRecord(subject, sentMicros, ReferenceClock.getMicros()));
+            }
         }
     }
 }

@@ -54,7 +54,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         sender = new RequestSender(clientsBySite, history, fleet, log);
         results = new ResultRecorder(center, history, log);
         operatorSteps = new OperatorStepRunner(sender, results, fleet, log.getStartMicros());
-        monitor = new EventMonitor(center, sender::getAcceptedEventIds, fleet, shard, history, log);
+        monitor = new EventMonitor(
+                center, sender::getAcceptedEventIds, fleet, shard, scenario.deviceCount(), history, log);
     }
 
     /** Returns at {@code duration_s}, or when the last step has ended, with the fleet stopped. */

@@ -1,0 +1,13 @@
+package io.gridshed.simulator.history;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * One status request to the center, failed or not.
+ *
+ * @param subject {@code event} or {@code device}
+ */
+public record StatusLatencyRecord(
+        String subject,
+        @JsonProperty("sent_us") long sentMicros,
+        @JsonProperty("received_us") long receivedMicros) {}
