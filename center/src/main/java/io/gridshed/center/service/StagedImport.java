@@ -3,6 +3,7 @@ package io.gridshed.center.service;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.util.concurrent.Futures;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
@@ -22,26 +23,32 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
 final class StagedImport implements Closeable {
-    private static final int MAX_BATCH_DEVICE_COUNT = 10_000;
-    private static final int MAX_BATCH_BYTES = 2 << 20;
+    /** A record has five identifiers of up to 64 bytes and five numbers, so a batch is below the limit of a log entry. */
+    private static final int MAX_BATCH_DEVICE_COUNT = 8000;
+
+    private static final int MAX_QUEUED_WRITE_COUNT = 4;
     private static final long MAX_ROW_COUNT = 25_000_000;
 
     private final SeekableByteChannel file;
-    private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
+    private final Map<String, DeviceBatch.Builder> partialBatches = new TreeMap<>();
     private final Deque<Integer> batchSizes = new ArrayDeque<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
 
+    /** Serializes and writes one batch while the caller checks the rows of the next. */
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("import-writer").daemon().factory());
+
+    private final Deque<Future<Integer>> writes = new ArrayDeque<>();
     private long rowCount;
     private List<String> ignoredColumns = List.of();
-
-    private static final class PartialBatch {
-        final DeviceBatch.Builder batch = DeviceBatch.newBuilder();
-        int byteCount;
-    }
 
     StagedImport(Path directory) throws IOException {
         file = Files.newByteChannel(
@@ -75,6 +82,9 @@ final class StagedImport implements Closeable {
         for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
+        while (!writes.isEmpty()) {
+            awaitOldestWrite();
+        }
         file.position(0);
     }
 
@@ -105,25 +115,32 @@ final class StagedImport implements Closeable {
 
     @Override
     public void close() throws IOException {
+        writer.close();
         file.close();
     }
 
     private void addDevice(String region, DeviceRecord device) throws IOException {
-        PartialBatch partial = partialBatches.computeIfAbsent(region, _ -> new PartialBatch());
-        partial.batch.addDevices(device);
-        partial.byteCount += device.getSerializedSize();
-        if (partial.batch.getDevicesCount() == MAX_BATCH_DEVICE_COUNT || partial.byteCount >= MAX_BATCH_BYTES) {
+        DeviceBatch.Builder batch = partialBatches.computeIfAbsent(
+                region, _ -> DeviceBatch.newBuilder().setRegion(region));
+        if (batch.addDevices(device).getDevicesCount() == MAX_BATCH_DEVICE_COUNT) {
             writeBatch(region);
         }
     }
 
     private void writeBatch(String region) throws IOException {
-        byte[] batch = requireNonNull(partialBatches.remove(region))
-                .batch
-                .setRegion(region)
-                .build()
-                .toByteArray();
-        Channels.newOutputStream(file).write(batch);
-        batchSizes.add(batch.length);
+        DeviceBatch batch = requireNonNull(partialBatches.remove(region)).build();
+        Callable<Integer> write = () -> {
+            byte[] bytes = batch.toByteArray();
+            Channels.newOutputStream(file).write(bytes);
+            return bytes.length;
+        };
+        if (writes.size() == MAX_QUEUED_WRITE_COUNT) {
+            awaitOldestWrite();
+        }
+        writes.add(writer.submit(write));
+    }
+
+    private void awaitOldestWrite() throws IOException {
+        batchSizes.add(Futures.getChecked(writes.removeFirst(), IOException.class));
     }
 }
