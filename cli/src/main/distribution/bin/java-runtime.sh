@@ -27,7 +27,7 @@ run_cli() {
   local classpath=$1
   shift
   local simulator_options=
-  if [[ ${1:-} =~ ^(scenario|fleet|bench)$ ]]; then
+  if [[ ${1:-} =~ ^(scenario|fleet|bench|bench-brokers)$ ]]; then
     # Millions of long-lived agents: a collector without concurrent work, a large young generation, few TLB misses.
     simulator_options="-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=3 -XX:MetaspaceSize=256m"
     # Compile the branches that only an event takes, so that the first event does not deoptimize.

@@ -5,7 +5,7 @@ import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
 import io.gridshed.cli.bench.BenchCommand;
-import io.gridshed.cli.broker.BenchBrokerCommand;
+import io.gridshed.cli.broker.BenchBrokersCommand;
 import io.gridshed.cli.cluster.CertificateCommand;
 import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.SecretCommand;
@@ -47,7 +47,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ScenarioCommand.class,
             BenchCommand.class,
-            BenchBrokerCommand.class,
+            BenchBrokersCommand.class,
             ClusterCommand.class,
             HistoryCommand.class,
             SimulateCommand.class,

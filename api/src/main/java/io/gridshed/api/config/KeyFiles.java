@@ -104,12 +104,7 @@ public final class KeyFiles {
     public static SSLContext createServerContext(Path certificateFile, Path keyFile) {
         try {
             char[] password = new char[0];
-            KeyStore store = createEmptyStore();
-            store.setKeyEntry(
-                    "node",
-                    readPrivateKey(keyFile, TLS_KEY_ALGORITHM),
-                    password,
-                    readCertificates(certificateFile).toArray(X509Certificate[]::new));
+            KeyStore store = createKeyStore(certificateFile, keyFile, password);
             var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keyManagers.init(store, password);
             SSLContext context = SSLContext.getInstance("TLS");
@@ -118,6 +113,18 @@ public final class KeyFiles {
         } catch (IOException | GeneralSecurityException e) {
             throw describeFailure(certificateFile, e);
         }
+    }
+
+    /** Returns a JKS store with a node's key, protected by {@code password}, and its certificate. */
+    public static KeyStore createKeyStore(Path certificateFile, Path keyFile, char[] password)
+            throws IOException, GeneralSecurityException {
+        KeyStore store = createEmptyStore();
+        store.setKeyEntry(
+                "node",
+                readPrivateKey(keyFile, TLS_KEY_ALGORITHM),
+                password,
+                readCertificates(certificateFile).toArray(X509Certificate[]::new));
+        return store;
     }
 
     private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {

@@ -5,13 +5,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The cumulative CPU time of a set of processes, interpolated between samples. Thread-safe. */
-final class CpuSeries {
+public final class CpuSeries {
     /** Covers a step's pushes and retransmissions, and ends before the event's second round. */
     static final double STEP_WINDOW_SECONDS = 8;
 
     private final NavigableMap<Double, Double> cpuSecondsByTime = new TreeMap<>();
 
-    synchronized void addSample(double timeSeconds, double cpuSeconds) {
+    public synchronized void addSample(double timeSeconds, double cpuSeconds) {
         cpuSecondsByTime.put(timeSeconds, cpuSeconds);
     }
 
@@ -27,7 +27,7 @@ final class CpuSeries {
     }
 
     /** Returns NaN outside the sampled range. */
-    private synchronized double getCpuSeconds(double timeSeconds) {
+    public synchronized double getCpuSeconds(double timeSeconds) {
         Map.Entry<Double, Double> before = cpuSecondsByTime.floorEntry(timeSeconds);
         Map.Entry<Double, Double> after = cpuSecondsByTime.higherEntry(timeSeconds);
         if (before == null || after == null) {

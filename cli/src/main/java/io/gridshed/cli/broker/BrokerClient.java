@@ -12,9 +12,10 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** One MQTT 3.1.1 connection that subscribes to the topic named like its client identifier. */
 final class BrokerClient extends SimpleChannelInboundHandler<MqttMessage> {
@@ -22,21 +23,23 @@ final class BrokerClient extends SimpleChannelInboundHandler<MqttMessage> {
 
     private final Channel channel;
     private final String topic;
-    private final MqttQoS qos;
-    private final Consumer<BrokerClient> messageListener;
+    private final BiConsumer<BrokerClient, MqttQoS> messageListener;
     private final CompletableFuture<Void> subscription = new CompletableFuture<>();
     private int lastPacketId;
 
     /** @param messageListener called on the connection's event loop; what it publishes is flushed afterwards */
-    BrokerClient(Channel channel, String topic, MqttQoS qos, Consumer<BrokerClient> messageListener) {
+    BrokerClient(Channel channel, String topic, BiConsumer<BrokerClient, MqttQoS> messageListener) {
         this.channel = channel;
         this.topic = topic;
-        this.qos = qos;
         this.messageListener = messageListener;
     }
 
     CompletableFuture<Void> getSubscription() {
         return subscription;
+    }
+
+    Future<?> closeConnection() {
+        return channel.close();
     }
 
     /** Runs {@code task} on the connection's event loop, and flushes what it has published. */
@@ -48,7 +51,7 @@ final class BrokerClient extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     /** Call it on the connection's event loop. */
-    void publishMessage(String destinationTopic, int payloadBytes) {
+    void publishMessage(String destinationTopic, MqttQoS qos, int payloadBytes) {
         lastPacketId = lastPacketId % MAX_PACKET_ID + 1;
         writeMessage(MqttMessageBuilders.publish()
                 .topicName(destinationTopic)
@@ -79,7 +82,7 @@ final class BrokerClient extends SimpleChannelInboundHandler<MqttMessage> {
                 }
                 writeMessage(MqttMessageBuilders.subscribe()
                         .messageId(MAX_PACKET_ID)
-                        .addSubscription(qos, topic)
+                        .addSubscription(MqttQoS.AT_LEAST_ONCE, topic)
                         .build());
             }
             case MqttSubAckMessage _ -> subscription.complete(null);
@@ -89,7 +92,7 @@ final class BrokerClient extends SimpleChannelInboundHandler<MqttMessage> {
                             .packetId(publication.variableHeader().packetId())
                             .build());
                 }
-                messageListener.accept(this);
+                messageListener.accept(this, publication.fixedHeader().qosLevel());
             }
             default -> {}
         }

@@ -1,4 +1,4 @@
-/** Measures an MQTT broker on the work that Gridshed's MQTT transport does, for comparison. */
+/** Compares Gridshed with MQTT brokers on commands, reconnects and memory. */
 @NullMarked
 package io.gridshed.cli.broker;
 
