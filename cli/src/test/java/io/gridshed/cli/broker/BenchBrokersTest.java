@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ObjectArrays;
+import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.bench.CpuSeries;
-import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.report.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -101,21 +101,22 @@ class BenchBrokersTest {
     }
 
     private static Report.Step createStep(int atSeconds, double tailSeconds) {
-        return new Report.Step(
-                atSeconds,
-                "submit_event",
-                "E",
-                OperatorRecord.Outcome.ACKNOWLEDGED,
-                0.1,
-                1000,
-                1000,
-                0.2,
-                tailSeconds,
-                tailSeconds,
-                null,
-                null,
-                null,
-                1.0,
-                null);
+        return Mappers.JSON.convertValue(
+                Map.of(
+                        "at_s",
+                        atSeconds,
+                        "online_count",
+                        1000,
+                        "selected_count",
+                        1000,
+                        "response_s",
+                        0.1,
+                        "reach_p50_s",
+                        0.2,
+                        "reach_p95_s",
+                        tailSeconds,
+                        "reach_p99_s",
+                        tailSeconds),
+                Report.Step.class);
     }
 }
