@@ -2,7 +2,6 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.Maps;
 import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.BootstrapNodes;
@@ -40,12 +39,12 @@ public final class DeviceService {
 
     public DeviceService(
             ClusterConfig config,
-            ClusterSecrets secrets,
+            byte[] deviceSecret,
             CenterSettings settings,
             CenterReplica replica,
             RegionLinks links) {
         this.config = config;
-        deviceSecret = secrets.readDeviceSecret();
+        this.deviceSecret = deviceSecret;
         this.settings = settings;
         this.replica = replica;
         this.links = links;

@@ -1,7 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -20,7 +19,6 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.deterministic.runtime.SimulatedSiteCaller;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** A center node: the production state machine, reconciler and services, on simulated threads. */
@@ -34,7 +32,7 @@ final class CenterProgram implements NodeProgram {
     private final CenterStateMachine stateMachine;
     private final ReplicatedLog log;
 
-    CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster, Path root) {
+    CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster) {
         this.process = process;
         CenterSettings settings = CenterSettings.DEFAULT;
         stateMachine = new CenterStateMachine(new ResultVersionChains(), process);
@@ -48,7 +46,7 @@ final class CenterProgram implements NodeProgram {
                 settings.quoteTimeout());
         events = new EventService(cluster.getConfig(), settings, replica, links);
         exemptions = new ExemptionService(settings, replica);
-        devices = new DeviceService(cluster.getConfig(), new ClusterSecrets(root), settings, replica, links);
+        devices = new DeviceService(cluster.getConfig(), SimulatedCluster.DEVICE_SECRET, settings, replica, links);
         process.startThread(() -> Reconciler.startReconciler(replica, links, settings.rebalanceInterval()));
     }
 

@@ -45,7 +45,7 @@ final class SimulatedCluster {
         LogGroup centerLog = createLog("center", centerHosts, root);
         for (Host host : centerHosts) {
             center.add(new SimulatedServer<>(
-                    context, host, List.of(centerLog), process -> new CenterProgram(process, centerLog, this, root)));
+                    context, host, List.of(centerLog), process -> new CenterProgram(process, centerLog, this)));
         }
         for (String region : REGIONS) {
             List<Host> hosts = createHosts(region);
