@@ -194,6 +194,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
     private long computeBackoffMillis(NodeLink link) {
         int exponent = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
+        if (isResuming) {
+            // Of a million returning devices, some lose eight exchanges in a row, and would be away for a minute.
+            exponent /= 2;
+        }
         long backoffMillis = (long) roundTrip.getTimeoutMillis() << Math.min(exponent, MAX_BACKOFF_EXPONENT);
         return core.runtime.addJitter(Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
     }

@@ -23,6 +23,9 @@ final class ReadingUploader {
     private int attemptCount;
     private int creditReadingCount;
 
+    /** Whether the buffer has held a backlog since it was last empty. Its last few readings are as urgent as the others. */
+    private boolean isDraining;
+
     ReadingUploader(ReadingBuffer buffer) {
         this.buffer = buffer;
     }
@@ -49,6 +52,7 @@ final class ReadingUploader {
             deadlineMillis =
                     hasGrantedStart && creditReadingCount > 0 ? Math.min(deadlineMillis, startMillis) : startMillis;
         } else {
+            isDraining &= bufferedCount > 0;
             deadlineMillis = bufferedCount == 0 ? Long.MAX_VALUE : nowMillis;
         }
     }
@@ -84,10 +88,11 @@ final class ReadingUploader {
         }
         int bufferedCount = buffer.getBufferedReadingCount();
         boolean isBacklog = bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT;
+        isDraining = isBacklog || (isDraining && bufferedCount > 0);
         if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
             suspendUploads();
             // Current readings can wait for the next keepalive; a backlog asks for new credit at once.
-            if (isBacklog) {
+            if (isDraining) {
                 transport.requestSync(nowMillis);
             }
         } else {
@@ -95,7 +100,7 @@ final class ReadingUploader {
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
-            deadlineMillis = nowMillis + (isBacklog ? INITIAL_TIMEOUT_MILLIS : INITIAL_TIMEOUT_MILLIS << attemptCount);
+            deadlineMillis = nowMillis + (isDraining ? INITIAL_TIMEOUT_MILLIS : INITIAL_TIMEOUT_MILLIS << attemptCount);
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

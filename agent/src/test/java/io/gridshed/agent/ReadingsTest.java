@@ -87,6 +87,19 @@ class ReadingsTest extends AgentTestBase {
     }
 
     @Test
+    void retriesLastReadingsOfBacklogWithoutWaitingForKeepalive() {
+        connectHome();
+        home.setLinkUp(false);
+        network.runFor(3_600_000);
+        region.credit = new UploadCredit(55, 0);
+        region.getNode(0).lostUploadCount = 3;
+        home.setLinkUp(true);
+
+        assertThat(network.runUntil(() -> home.getBufferedReadingCount() == 0, 60_000))
+                .isBetween(3 * 1500L, 4 * 1500L);
+    }
+
+    @Test
     void asksForCreditAgainAfterTheGivenDelay() {
         connectHome();
         home.setLinkUp(false);

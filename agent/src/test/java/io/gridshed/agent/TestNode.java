@@ -28,6 +28,7 @@ final class TestNode {
     boolean isAvailable = true;
     boolean isPrimary;
     int lostBacklogCount;
+    int lostUploadCount;
     byte[] deviceKey = TestHome.KEY;
     TestHome home;
 
@@ -76,7 +77,9 @@ final class TestNode {
     void receiveDatagram(TestHome sender, MessageKind kind, byte[] datagram) {
         home = sender;
         receivedKinds.add(kind);
-        if (!isUp || (kind == MessageKind.BACKLOG_UPLOAD && countReceived(kind) <= lostBacklogCount)) {
+        if (!isUp
+                || (kind == MessageKind.BACKLOG_UPLOAD && countReceived(kind) <= lostBacklogCount)
+                || (kind == MessageKind.UPLOAD && countReceived(kind) <= lostUploadCount)) {
             return;
         }
         if (header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {

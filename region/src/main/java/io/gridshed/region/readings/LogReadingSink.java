@@ -10,10 +10,13 @@ import io.gridshed.replication.ReplicatedLog;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Commits uploads to the readings log, with a separate queue for each priority. */
 public final class LogReadingSink implements ReadingSink {
+    public static final Duration COMMIT_INTERVAL = Duration.ofMillis(500);
+
     private static final long QUEUE_CAPACITY_BYTES = 32L << 20;
     private static final int MAX_CURRENT_IN_FLIGHT_COUNT = 2;
 
@@ -24,7 +27,7 @@ public final class LogReadingSink implements ReadingSink {
     private static final double CREDIT_SECONDS = 0.5;
 
     /** Lets the first uploads in, from which the rate is then measured. */
-    private static final long MIN_CREDIT_BYTES = 256L << 10;
+    private static final long MIN_CREDIT_BYTES = 1L << 20;
 
     private final ReadingValidator validator;
     private final UploadQueue currentQueue;
@@ -45,7 +48,7 @@ public final class LogReadingSink implements ReadingSink {
         metrics.gauge("gridshed.readings.drain.bytes.per.second", backlogQueue, UploadQueue::getDrainBytesPerSecond);
     }
 
-    /** Must be called every {@link UploadQueue#COMMIT_INTERVAL}. */
+    /** Must be called every {@link #COMMIT_INTERVAL}. */
     public void startCommitInterval() {
         currentQueue.startCommitInterval();
         backlogQueue.startCommitInterval();
@@ -74,6 +77,13 @@ public final class LogReadingSink implements ReadingSink {
         } catch (IllegalArgumentException | MalformedMessageException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Submits a backlog batch without waiting for others to share its entry, for a caller that sends one at a time. */
+    CompletableFuture<Void> submitWithoutDelay(ReadingBatch batch) {
+        CompletableFuture<Void> commit = submitBatch(batch, Priority.BACKLOG);
+        backlogQueue.startCommitInterval();
+        return commit;
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.ControlPlane;
@@ -21,10 +20,10 @@ import java.time.Instant;
 final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsServiceImplBase {
     private final ControlPlane control;
     private final ReadingValidator validator;
-    private final ReadingSink sink;
+    private final LogReadingSink sink;
     private final ReplicatedLog log;
 
-    ReadingFileService(ControlPlane control, ReadingValidator validator, ReadingSink sink, ReplicatedLog log) {
+    ReadingFileService(ControlPlane control, ReadingValidator validator, LogReadingSink sink, ReplicatedLog log) {
         this.control = control;
         this.validator = validator;
         this.sink = sink;
@@ -51,7 +50,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                                 .toByteArray())
                         .join();
             } else {
-                sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
+                sink.submitWithoutDelay(batch).join();
             }
         });
     }

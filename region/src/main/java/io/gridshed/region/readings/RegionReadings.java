@@ -92,7 +92,7 @@ public final class RegionReadings implements AutoCloseable {
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings.sink::startCommitInterval,
                     0,
-                    UploadQueue.COMMIT_INTERVAL.toMillis(),
+                    LogReadingSink.COMMIT_INTERVAL.toMillis(),
                     TimeUnit.MILLISECONDS);
             context.config().regions().forEach(region -> readings.startForwarder(context, region));
             return readings;

@@ -7,7 +7,6 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit for one priority. An entry costs every replica several messages and an fsync, whatever its size, so
- * small batches wait for up to {@link #COMMIT_INTERVAL} and share one. Large ones go at once. Thread-safe.
+ * small batches wait for up to {@link LogReadingSink#COMMIT_INTERVAL} and share one. Large ones go at once. Thread-safe.
  */
 final class UploadQueue {
-    static final Duration COMMIT_INTERVAL = Duration.ofMillis(200);
-
-    private static final int IMMEDIATE_COMMIT_BYTES = 256 << 10;
+    private static final int IMMEDIATE_COMMIT_BYTES = 512 << 10;
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
     private static final int MAX_BYTES_PER_LIMIT = 14;
 

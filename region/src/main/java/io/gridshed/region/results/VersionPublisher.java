@@ -5,6 +5,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
@@ -34,6 +35,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +49,7 @@ final class VersionPublisher implements AutoCloseable {
     private static final int CONCURRENT_PART_COUNT = 32;
 
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
-    private static final int MAX_WORKER_COUNT = 12;
+    private static final int WORKER_NICE_INCREMENT = 15;
 
     private final RegionConfig region;
     private final ResultSettings settings;
@@ -58,9 +60,8 @@ final class VersionPublisher implements AutoCloseable {
     private final ResultStore store;
     private final ReentrantLock attemptLock = new ReentrantLock(true);
 
-    /** Leaves half of the cores to the gateway. */
     private final ForkJoinPool workers =
-            new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT));
+            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), BackgroundWorker::new, null, false);
 
     VersionPublisher(
             RegionConfig region,
@@ -314,5 +315,17 @@ final class VersionPublisher implements AutoCloseable {
             throw Status.UNAVAILABLE.withDescription(rejection).asRuntimeException();
         }
         return applied.index();
+    }
+
+    /** Uses only the CPU time that commands and uploads leave. */
+    private static final class BackgroundWorker extends ForkJoinWorkerThread {
+        BackgroundWorker(ForkJoinPool pool) {
+            super(pool);
+        }
+
+        @Override
+        protected void onStart() {
+            ThreadPriorities.lowerCurrentThread(WORKER_NICE_INCREMENT);
+        }
     }
 }

@@ -97,7 +97,7 @@ class BackpressureTest {
     @Test
     void restoresCreditWithinSecondsAfterStalledCommit() {
         commitBatchesAt(3000, 1);
-        assertThat(sink.getBacklogCreditBytes()).isLessThan(1L << 20);
+        assertThat(sink.getBacklogCreditBytes()).isEqualTo(1L << 20);
 
         for (int i = 0; i < 10; i++) {
             nowMillis += 290;

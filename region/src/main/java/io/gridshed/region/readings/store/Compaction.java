@@ -1,6 +1,7 @@
 package io.gridshed.region.readings.store;
 
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import io.gridshed.core.readings.ReadingGrid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -44,6 +45,7 @@ final class Compaction {
                 inputs.getLast().getScope().lastLogIndex());
         int blockCount = inputs.stream().mapToInt(Segment::getBlockCount).max().orElseThrow();
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
+                var decompressor = new ZstdDecompressCtx();
                 var writer = new SegmentWriter(directory, scope, grid, compressor)) {
             Consumer<ReadingRun> consumer = writer::addRun;
             var decoders = new BlockCodec.Decoder[inputs.size()];
@@ -53,7 +55,7 @@ final class Compaction {
                     throw new InterruptedIOException("The store is closing");
                 }
                 for (int i = 0; i < decoders.length; i++) {
-                    decoders[i].openBlock(inputs.get(i).readBlock(block));
+                    decoders[i].openBlock(inputs.get(i).readBlock(block, decompressor));
                 }
                 for (int offset = 1; offset <= Segment.DEVICES_PER_BLOCK; offset++) {
                     for (BlockCodec.Decoder decoder : decoders) {

@@ -1,6 +1,7 @@
 package io.gridshed.region.readings.store;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,23 +92,26 @@ final class Segment implements AutoCloseable {
     }
 
     /** Passes the runs of a device range to {@code consumer}, with some of the devices just below it. */
-    void scanRuns(int firstDeviceIndex, int endDeviceIndex, Consumer<ReadingRun> consumer) {
+    void scanRuns(
+            int firstDeviceIndex, int endDeviceIndex, ZstdDecompressCtx decompressor, Consumer<ReadingRun> consumer) {
         var decoder = new BlockCodec.Decoder();
         int endBlock = Math.min(blockCount, Math.ceilDiv(endDeviceIndex, DEVICES_PER_BLOCK));
         for (int block = firstDeviceIndex / DEVICES_PER_BLOCK; block < endBlock; block++) {
-            decoder.openBlock(readBlock(block));
+            decoder.openBlock(readBlock(block, decompressor));
             decoder.decodeUntil(endDeviceIndex, consumer);
         }
     }
 
     /** Returns the decompressed {@code block}, which is empty beyond the last one. */
-    byte[] readBlock(int block) {
+    byte[] readBlock(int block, ZstdDecompressCtx decompressor) {
         long start = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block, blockCount));
         long end = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block + 1, blockCount));
         byte[] frame = content.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE);
         try {
-            return frame.length == 0 ? frame : Zstd.decompress(frame);
-        } catch (ZstdException e) {
+            return frame.length == 0
+                    ? frame
+                    : decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
+        } catch (ZstdException | ArithmeticException e) {
             throw new UncheckedIOException(new IOException("Segment " + path + " is corrupt in block=" + block, e));
         }
     }

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings.store;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
@@ -108,13 +109,13 @@ public final class SegmentStore implements ReadingStore {
         long endInterval = firstInterval + block.getIntervalCount();
         Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         segmentLock.readLock().lock();
-        try {
+        try (var decompressor = new ZstdDecompressCtx()) {
             View current = view;
             long lastPartition = grid.getPartition(endInterval - 1);
             for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
-                        segment.scanRuns(query.firstDeviceIndex(), query.endDeviceIndex(), consumer);
+                        segment.scanRuns(query.firstDeviceIndex(), query.endDeviceIndex(), decompressor, consumer);
                     }
                 }
             }
