@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -28,6 +30,7 @@ class SpinModelTest {
 
     @ParameterizedTest
     @FieldSource("MODELS")
+    @Execution(ExecutionMode.CONCURRENT)
     void findsNoViolationInCompleteSearch(String model) throws Exception {
         assertThat(runVerifier(model, "-O1", "-DNO_BUG"))
                 .contains("errors: 0")
@@ -36,6 +39,7 @@ class SpinModelTest {
 
     @ParameterizedTest(name = "{0} with {1} violates {2}")
     @MethodSource("listInjectedBugs")
+    @Execution(ExecutionMode.CONCURRENT)
     void findsInjectedBug(String model, String bug, String expectedProperty) throws Exception {
         assertThat(runVerifier(model, "-O0", "-D" + bug)).contains("assertion violated " + expectedProperty + " ");
     }
