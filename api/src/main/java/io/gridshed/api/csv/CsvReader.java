@@ -176,6 +176,7 @@ public final class CsvReader implements Closeable {
         private final String name;
         private final int index;
         private final Map<String, Instant> instantCache = new HashMap<>();
+        private final Map<String, Double> numberCache = new HashMap<>();
         private char decimalMark;
 
         private Column(String name, int index) {
@@ -215,7 +216,13 @@ public final class CsvReader implements Closeable {
          * thousands separator is never read as one.
          */
         public double getDouble() {
-            String text = getText();
+            if (numberCache.size() >= MAX_CACHE_SIZE) {
+                numberCache.clear();
+            }
+            return numberCache.computeIfAbsent(getText(), this::parseDouble);
+        }
+
+        private double parseDouble(String text) {
             if (!DECIMAL.matcher(text).matches()) {
                 throw createError("is not a number; write it without a unit or thousands separator");
             }

@@ -10,6 +10,9 @@ import org.roaringbitmap.RoaringBitmap;
  * selected device and no sort. Not thread-safe.
  */
 final class KeyedOrder {
+    /** The swaps of one block are independent cache misses, which the processor overlaps. */
+    private static final int SHUFFLE_BLOCK_SIZE = 1024;
+
     private final int[] deviceIndexes;
     private final SplittableRandom random;
     private int shuffledCount;
@@ -24,12 +27,19 @@ final class KeyedOrder {
     }
 
     int getDeviceIndex(int position) {
-        for (; shuffledCount <= position; shuffledCount++) {
-            int otherPosition = random.nextInt(shuffledCount, deviceIndexes.length);
-            int deviceIndex = deviceIndexes[otherPosition];
-            deviceIndexes[otherPosition] = deviceIndexes[shuffledCount];
-            deviceIndexes[shuffledCount] = deviceIndex;
+        if (position >= shuffledCount) {
+            shuffleUpTo(Math.min(deviceIndexes.length, position + SHUFFLE_BLOCK_SIZE));
         }
         return deviceIndexes[position];
+    }
+
+    private void shuffleUpTo(int endPosition) {
+        for (int position = shuffledCount; position < endPosition; position++) {
+            int otherPosition = random.nextInt(position, deviceIndexes.length);
+            int deviceIndex = deviceIndexes[otherPosition];
+            deviceIndexes[otherPosition] = deviceIndexes[position];
+            deviceIndexes[position] = deviceIndex;
+        }
+        shuffledCount = endPosition;
     }
 }

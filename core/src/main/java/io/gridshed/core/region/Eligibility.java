@@ -51,6 +51,10 @@ final class Eligibility {
                 deviceIndex -> data.registry.isOwned(deviceIndex) && isEligible(deviceIndex));
     }
 
+    boolean hasDurationLimits() {
+        return programs.values().stream().anyMatch(program -> program.getMaxEventDurationMillis() > 0);
+    }
+
     Program getProgram(int deviceIndex) {
         return programs.get(data.devices.getValue(DeviceField.PROGRAM, deviceIndex));
     }

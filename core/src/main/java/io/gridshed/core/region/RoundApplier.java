@@ -102,6 +102,12 @@ final class RoundApplier {
     /** Groups {@code added} by the time at which each device reaches its program's duration limit. */
     private Map<Long, RoaringBitmap> groupByLimitEnd(
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
+        // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
+        if (!eligibility.hasDurationLimits()
+                && data.events.getUnfinishedEvents().stream()
+                        .allMatch(unfinished -> unfinished.limitCohorts().isEmpty())) {
+            return Map.of(NO_LIMIT, added);
+        }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
         RoaringBitmap remaining = added.clone();
         // A device that returns to the event keeps the limit of its first curtailment.

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.fleet;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.operator.Checks;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -33,12 +35,14 @@ public final class Enrollment {
      *
      * @param workDirectory receives the device file
      * @param progressListener receives one line of text at a time
+     * @return the time from the start of the upload until every region had confirmed the import
      */
-    public static void enrollFleet(
+    public static Duration enrollFleet(
             Population population, OperatorClient client, Path workDirectory, Consumer<String> progressListener)
             throws IOException {
         Path deviceFile = Files.createDirectories(workDirectory).resolve("enrolled-devices.csv");
         writeDeviceFile(population, deviceFile);
+        Stopwatch importTime = Stopwatch.createStarted();
         ImportReport report = client.importDevices(
                 deviceFile,
                 false,
@@ -47,11 +51,13 @@ public final class Enrollment {
                         "Imported %,d of %,d devices",
                         progress.committedCount(),
                         population.getDeviceCount())));
+        importTime.stop();
         if (report.outcome() != Outcome.ACKNOWLEDGED) {
             throw new IOException("The import of " + deviceFile + " was not acknowledged: " + report);
         }
         addExemptions(client, ExemptionKind.EXEMPTION, population.listDeviceIds(population::isExempt));
         addExemptions(client, ExemptionKind.OPT_OUT, population.listDeviceIds(population::isOptedOut));
+        return importTime.elapsed();
     }
 
     /** Writes the credentials of a shard's devices to a new file that only its owner can read, and returns it. */

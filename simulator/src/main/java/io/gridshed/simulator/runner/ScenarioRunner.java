@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -100,7 +101,10 @@ public final class ScenarioRunner {
         Path credentialsFile;
         try (var center = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
             if (shouldEnroll) {
-                Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
+                Duration importTime =
+                        Enrollment.enrollFleet(population, center, workDirectory, throttleProgress(progressListener));
+                progressListener.accept(
+                        String.format(Locale.ROOT, "The import took %.1f s", importTime.toMillis() / 1e3));
             } else {
                 waitUntilEnrolled(center);
             }
