@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.gridshed.api.format.InvalidInputException;
@@ -281,7 +280,7 @@ public final class CsvReader implements Closeable {
         /** Creates the error "SOURCE, line N: COLUMN='VALUE' {@code predicate}". */
         public InvalidInputException createError(String predicate) {
             return CsvReader.this.createError(
-                    "%s='%s' %s".formatted(name, Ascii.truncate(getOptionalText(), 80, "..."), predicate));
+                    "%s='%s' %s".formatted(name, InvalidInputException.truncateValue(getOptionalText()), predicate));
         }
     }
 }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.PropertyBindingException;
-import com.google.common.base.Ascii;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import java.time.Instant;
 import java.util.Objects;
@@ -33,7 +33,7 @@ final class JsonErrors {
             return "The request body must be one JSON object";
         }
         String value = error instanceof InvalidFormatException format
-                ? "='" + Ascii.truncate(String.valueOf(format.getValue()), 80, "...") + "'"
+                ? "='" + InvalidInputException.truncateValue(String.valueOf(format.getValue())) + "'"
                 : "";
         return keyPath + value + " must be " + describeType(mismatch.getTargetType());
     }

@@ -10,8 +10,13 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * What every subsystem of one server process shares.
@@ -45,6 +50,16 @@ public record NodeContext(
 
     public LogOptions getLogOptions(LogKind kind) {
         return kind.getOptions(config, node, secrets, dataDirectory);
+    }
+
+    /** Opens a new file in the data directory. It is deleted when it is closed or the process ends. */
+    public SeekableByteChannel openTemporaryFile() throws IOException {
+        return Files.newByteChannel(
+                Files.createDirectories(dataDirectory).resolve("temporary-" + UUID.randomUUID()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     /** Returns the region of a cell node. */

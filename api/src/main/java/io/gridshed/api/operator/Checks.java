@@ -2,7 +2,6 @@ package io.gridshed.api.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import io.gridshed.api.format.InvalidInputException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -35,7 +34,7 @@ public final class Checks {
         if (value != null && !NAME.matcher(value).matches()) {
             throw new InvalidInputException(
                     "%s='%s' must be 1 to 64 letters, digits or the characters ._:@- and start with a letter or digit"
-                            .formatted(field, Ascii.truncate(value, 80, "...")));
+                            .formatted(field, InvalidInputException.truncateValue(value)));
         }
     }
 
@@ -73,7 +72,7 @@ public final class Checks {
         for (String id : ids) {
             if (id == null || id.isEmpty() || id.getBytes(UTF_8).length > MAX_ID_BYTES) {
                 throw new InvalidInputException("Each element of %s must have 1 to %d bytes, but one is '%s'"
-                        .formatted(field, MAX_ID_BYTES, Ascii.truncate(String.valueOf(id), 80, "...")));
+                        .formatted(field, MAX_ID_BYTES, InvalidInputException.truncateValue(String.valueOf(id))));
             }
         }
         return ids.stream().distinct().toList();

@@ -1,5 +1,9 @@
 package io.gridshed.api.operator;
 
+import io.gridshed.api.format.Mappers;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One line of the response to an uploaded file. */
@@ -7,4 +11,10 @@ public interface UploadReport {
     /** Returns null in a progress report, and the outcome in the last line. */
     @Nullable
     Outcome outcome();
+
+    /** Sends this report at once, as one line of JSON. */
+    default void writeLine(OutputStream output) throws IOException {
+        output.write((Mappers.JSON.writeValueAsString(this) + "\n").getBytes(StandardCharsets.UTF_8));
+        output.flush();
+    }
 }

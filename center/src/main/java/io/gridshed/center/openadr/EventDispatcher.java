@@ -16,13 +16,13 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.core.center.EventGuards;
+import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
-import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TargetStep;
 import java.time.Instant;
 import java.util.List;
@@ -129,8 +129,7 @@ final class EventDispatcher {
 
     /** Returns whether an operator cancelled the active event, at the center or in every region. */
     static boolean isCancelledByOperator(EventRecord active) {
-        return active.getIsCancelled()
-                || active.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+        return active.getIsCancelled() || EventTable.isCancelledInEveryRegion(active);
     }
 
     /**
@@ -260,7 +259,7 @@ final class EventDispatcher {
                 getDispatchEventId(base.getId(), link.getEventIdsCount() + 1),
                 "OpenADR: " + name,
                 scope,
-                step.getWatts() / 1e6,
+                RegionViews.toMegawatts(step.getWatts()),
                 Instant.ofEpochMilli(step.getStartMillis()),
                 Instant.ofEpochMilli(link.getStepsList().getLast().getEndMillis()),
                 /* durationS= */ null,

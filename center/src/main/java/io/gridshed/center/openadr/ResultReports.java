@@ -46,7 +46,7 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
                 "KWH",
                 /* currency= */ null,
                 "SUMMED",
-                Math.max(totals.shedHighWh() - totals.shedWh(), totals.shedWh() - totals.shedLowWh()) / 1000.0,
+                totals.computeMarginWh() / 1000.0,
                 CONFIDENCE_PERCENT);
         List<ValuesMap> payloads = List.of(
                 createPayload(descriptor.payloadType(), -totals.shedWh() / 1000.0),

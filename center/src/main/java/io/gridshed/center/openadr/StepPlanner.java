@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import com.google.common.base.Ascii;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Interval;
 import io.gridshed.center.openadr.Messages.IntervalPeriod;
@@ -175,7 +175,10 @@ final class StepPlanner {
         checkInput(
                 value.isNumber() && kilowatts >= 0 && kilowatts <= MAX_KILOWATTS,
                 "The interval with id=%d has the value %s, but this program's shed is a number from 0 to %s1e9"
-                        .formatted(interval.id(), Ascii.truncate(value.toString(), 80, "..."), isPositive ? "" : "-"));
+                        .formatted(
+                                interval.id(),
+                                InvalidInputException.truncateValue(value.toString()),
+                                isPositive ? "" : "-"));
         return Math.round(kilowatts * 1000);
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.center.openadr;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.operator.Checks;
@@ -57,7 +56,7 @@ final class Times {
         } catch (DateTimeException e) {
             throw new InvalidInputException(
                     "%s='%s' must be an RFC 3339 time with a UTC offset"
-                            .formatted(field, Ascii.truncate(time, 80, "...")),
+                            .formatted(field, InvalidInputException.truncateValue(time)),
                     e);
         }
     }
@@ -85,7 +84,7 @@ final class Times {
         Matcher parts = DURATION.matcher(duration);
         if (!parts.matches()) {
             throw new InvalidInputException("%s='%s' must be a non-negative ISO 8601 duration, such as PT1H"
-                    .formatted(field, Ascii.truncate(duration, 80, "...")));
+                    .formatted(field, InvalidInputException.truncateValue(duration)));
         }
         return parts;
     }

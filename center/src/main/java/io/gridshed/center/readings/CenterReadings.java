@@ -24,14 +24,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +76,7 @@ public final class CenterReadings {
             throw ProblemType.REFUSED.createException(
                     "This node is already processing " + MAX_CONCURRENT_FILE_COUNT + " readings files");
         }
-        try (SeekableByteChannel batches = openTemporaryFile()) {
+        try (SeekableByteChannel batches = context.openTemporaryFile()) {
             String fileName = request.findQueryParameter("file_name").orElse("request body");
             boolean isDryRun = request.getBooleanQueryParameter("dry_run");
             String idempotencyKey = request.getIdempotencyKey();
@@ -150,15 +147,6 @@ public final class CenterReadings {
                 .setTimeMillis(context.timeSource().getEpochMillis())
                 .setReadingCount(batch.getReadingCount())
                 .build();
-    }
-
-    private SeekableByteChannel openTemporaryFile() throws IOException {
-        return Files.newByteChannel(
-                Files.createDirectories(context.dataDirectory()).resolve("readings-" + UUID.randomUUID()),
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     private static String getReason(Request request) {

@@ -1,9 +1,6 @@
 package io.gridshed.center.readings;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Stopwatch;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
@@ -85,9 +82,7 @@ final class ReadingFileDelivery {
         long readingCount = readingCountByRegion.values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        var report = new ReadingFileReport(outcome, detail, readingCount, storedCount, readingCountByRegion);
-        reportOutput.write((Mappers.JSON.writeValueAsString(report) + "\n").getBytes(UTF_8));
-        reportOutput.flush();
+        new ReadingFileReport(outcome, detail, readingCount, storedCount, readingCountByRegion).writeLine(reportOutput);
     }
 
     private @Nullable ReadingFileBatch readBatch() throws IOException {

@@ -1,9 +1,6 @@
 package io.gridshed.center.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.gridshed.api.auth.Role;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.AmendRequest;
@@ -275,10 +272,7 @@ public final class CenterRoutes {
                 request.findQueryParameter("file_name").orElse("request body"),
                 request.openBody(),
                 request.getBooleanQueryParameter("dry_run"),
-                report -> {
-                    output.write((Mappers.JSON.writeValueAsString(report) + "\n").getBytes(UTF_8));
-                    output.flush();
-                });
+                report -> report.writeLine(output));
     }
 
     private static <T> Route defineChange(

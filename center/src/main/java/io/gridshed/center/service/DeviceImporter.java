@@ -67,7 +67,7 @@ public final class DeviceImporter {
         if (!importPermit.tryAcquire()) {
             throw ProblemType.REFUSED.createException("Another import is running on this node");
         }
-        try (var staged = new StagedImport(context.dataDirectory())) {
+        try (var staged = new StagedImport(context.openTemporaryFile())) {
             List<String> regions = context.config().getRegionNames();
             if (replica.readCurrentState(state -> state.getOutbox().countItems(regions, Long.MAX_VALUE))
                     > MAX_OUTBOX_ITEM_COUNT) {

@@ -89,7 +89,7 @@ final class EventViews {
         long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
         // The node that took the cancel may have had a clock that was ahead of this one.
         boolean isCancelled = (event.getIsCancelled() && Math.min(event.getCancelMillis(), nowMillis) < hardEndMillis)
-                || event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+                || EventTable.isCancelledInEveryRegion(event);
         return isCancelled
                 ? EventState.CANCELLED
                 : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Commits operator requests under their idempotency keys, and waits for their delivery. */
 public final class RequestRunner {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RequestRunner.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RequestRunner.class);
     private static final int MAX_DETAIL_LENGTH = 2000;
 
     private final CenterReplica replica;
@@ -143,7 +143,7 @@ public final class RequestRunner {
     }
 
     private static void logStage(OperatorRequest.Builder request, String stage) {
-        LOGGER.debug("stage={} action={} request_id={}", stage, request.getAction(), request.getRequestId());
+        LOG.debug("stage={} action={} request_id={}", stage, request.getAction(), request.getRequestId());
     }
 
     private static ProblemException createUnknownOutcome(String requestId, RuntimeException cause) {

@@ -12,9 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,13 +46,9 @@ final class StagedImport implements Closeable {
     private long rowCount;
     private List<String> ignoredColumns = List.of();
 
-    StagedImport(Path directory) throws IOException {
-        file = Files.newByteChannel(
-                Files.createDirectories(directory).resolve("import-" + UUID.randomUUID()),
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+    /** @param file empty; this object closes it */
+    StagedImport(SeekableByteChannel file) {
+        this.file = file;
     }
 
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */

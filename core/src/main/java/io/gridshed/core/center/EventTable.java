@@ -77,6 +77,11 @@ public final class EventTable {
                 : hardEndMillis;
     }
 
+    /** Returns whether every region has cancelled the event at its own API. */
+    public static boolean isCancelledInEveryRegion(EventRecord event) {
+        return event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
+    }
+
     public static boolean isUndelivered(Share share) {
         return share.getDeliveredRevision() < share.getRevision();
     }

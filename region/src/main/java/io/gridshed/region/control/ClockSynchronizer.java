@@ -20,7 +20,7 @@ import org.slf4j.event.Level;
 
 /** Samples the clocks of the other voters for a {@link RegionClock}, and answers their requests. */
 final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceImplBase {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ClockSynchronizer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ClockSynchronizer.class);
 
     /** A sample's error is at most half of its round trip, so a slower one is useless. */
     private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(400);
@@ -60,7 +60,7 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
             boolean wasValid = clock.isValid(state.getLoggedTimeMillis());
             if (clock.applySamples(samples, state.getLoggedTimeMillis()) == RegionClock.Verdict.SKEWED) {
                 var _ = log.transferLeadership();
-                LOGGER.atLevel(wasValid ? Level.WARN : Level.DEBUG)
+                LOG.atLevel(wasValid ? Level.WARN : Level.DEBUG)
                         .log(
                                 "Region time disagrees with the cell; stepped it by offsetMillis={}",
                                 clock.getTimeMillis() - previousMillis);
@@ -81,7 +81,7 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                     ? Optional.empty()
                     : Optional.of(new RegionClock.Sample(reading, startNanos + roundTripNanos / 2));
         } catch (StatusRuntimeException exception) {
-            LOGGER.debug("No clock sample from node={}: {}", voter.id(), exception.getStatus());
+            LOG.debug("No clock sample from node={}: {}", voter.id(), exception.getStatus());
             return Optional.empty();
         }
     }

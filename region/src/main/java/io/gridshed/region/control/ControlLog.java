@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * {@link #runMaintenance} periodically from one thread. Any thread may call the other methods, and none blocks.
  */
 public final class ControlLog implements ControlPlane {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ControlLog.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
     private static final int FRAGMENT_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 1024;
     private static final int MAX_QUEUED_OPT_OUT_COUNT = 1 << 17;
 
@@ -240,7 +240,7 @@ public final class ControlLog implements ControlPlane {
     /** Devices repeat their opt-outs and due work stays due, so a failed append needs no other handling. */
     private static CompletableFuture<?> logFailure(String description, CompletableFuture<?> append) {
         return append.exceptionally(failure -> {
-            LOGGER.info("Could not commit {}: {}", description, failure.getMessage());
+            LOG.info("Could not commit {}: {}", description, failure.getMessage());
             return null;
         });
     }

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** The RPC service that the center calls. Each call blocks its own virtual thread. */
 public final class RegionControlRpcService extends RegionControlServiceGrpc.RegionControlServiceImplBase {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RegionControlRpcService.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RegionControlRpcService.class);
     private static final int DEVICE_IDS_PER_MESSAGE = 20_000;
 
     /** A record can hold a request body of 4 MB, and a response may have 64 MB. */
@@ -77,7 +77,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
         sendResponse(observer, () -> {
-            LOGGER.debug("stage=delivered event_id={} revision={}", spec.getEventId(), spec.getRevision());
+            LOG.debug("stage=delivered event_id={} revision={}", spec.getEventId(), spec.getRevision());
             // An answer acknowledges the change, but devices that this cell does not serve yet would not receive it.
             if (!state.isDispatchEnabled()) {
                 throw createError(Status.UNAVAILABLE, "The cell has no epoch, or is being rebuilt");

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * node keeps a recent survey and a compiled planner, so that a new leader's first round is as fast as any other.
  */
 public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RoundScheduler.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RoundScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
@@ -99,7 +99,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             @Override
             public void handleEventChange(RegionEvent event) {
                 scheduler.eventChanges.release();
-                LOGGER.debug(
+                LOG.debug(
                         "stage=applied event_id={} revision={} round={}",
                         event.getEventId(),
                         event.getSpec().getRevision(),
@@ -138,7 +138,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         try {
             task.runOnce();
         } catch (RuntimeException exception) {
-            LOGGER.error("{} failed", description, exception);
+            LOG.error("{} failed", description, exception);
             Thread.sleep(FAILURE_BACKOFF);
         }
     }
@@ -191,7 +191,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
 
     private void commitRound(RoundEntry round) throws InterruptedException {
         int roundNumber = round.getPreviousRoundNumber() + 1;
-        LOGGER.debug(
+        LOG.debug(
                 "stage=planned event_id={} round={} byte_count={}",
                 round.getEventId(),
                 roundNumber,
@@ -201,9 +201,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             if (result.getRejection() == Rejection.REJECTION_NONE) {
                 return;
             }
-            LOGGER.info("{}", result.getDetail());
+            LOG.info("{}", result.getDetail());
         } catch (ExecutionException | TimeoutException exception) {
-            LOGGER.warn(
+            LOG.warn(
                     "event_id={} round={} has an unknown outcome: {}",
                     round.getEventId(),
                     roundNumber,
