@@ -71,6 +71,7 @@ export function createLiveEvent(overrides, state = "active") {
       start: new Date(START_MILLIS).toISOString(),
       end: "2027-07-01T23:00:00Z",
       hard_end: "2027-07-01T23:06:00Z",
+      restore_window_s: 360,
       priority: 50,
       shares_mw: { north: 50, south: 50 },
     },

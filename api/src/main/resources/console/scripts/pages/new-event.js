@@ -148,7 +148,7 @@ function renderPreview(context, preview) {
     renderTable("Shares", preview.regions, [
       ["Region", (quote) => html.strong(quote.region)],
       ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],
-      ["Capacity (MW)", (quote) => formatQuantity(quote.capacity_mw, scale), "number"],
+      ["Capacity at start (MW)", (quote) => formatQuantity(quote.capacity_mw, scale), "number"],
       ["Candidates", (quote) => formatNumber(quote.candidate_count), "number"],
       ["Devices", (quote) => formatNumber(quote.device_count), "number"],
       ["Homes", (quote) => formatEstimate(quote.home_count, 3), "number"],

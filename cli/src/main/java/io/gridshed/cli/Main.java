@@ -32,8 +32,10 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IExitCodeGenerator;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the {@code gridshed} command. */
 @Command(
@@ -86,7 +88,18 @@ public final class Main {
     public static CommandLine createCommandLine() {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((failure, _) -> reportInvalidUsage(failure))
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Omits the options of a command, which would scroll the message off the screen. */
+    private static int reportInvalidUsage(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        command.getErr().println("gridshed: " + failure.getMessage());
+        UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+        command.getErr().print(command.getHelp().commandList());
+        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitStatus.INVALID_INPUT;
     }
 
     /** Prints an expected failure as one line. Any other exception is a defect and keeps its stack trace. */

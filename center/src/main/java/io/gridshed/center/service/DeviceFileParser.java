@@ -68,7 +68,7 @@ final class DeviceFileParser {
             if (!column.isPresent()) {
                 return enrolledName;
             }
-            String name = column.getOptionalText();
+            String name = readName(column);
             if (names.add(name)) {
                 checkIdentifier(column, name);
                 String foldedName =
@@ -152,7 +152,7 @@ final class DeviceFileParser {
         }
         device.setDeviceType(type.ordinal())
                 .setRatedWatts((int) Math.round(kilowatts * 1000))
-                .setHomeId(homeId.isPresent() ? checkIdentifier(homeId, homeId.getOptionalText()) : device.getHomeId())
+                .setHomeId(homeId.isPresent() ? checkIdentifier(homeId, readName(homeId)) : device.getHomeId())
                 .setSubstation(substation.parseName(device.getSubstation()))
                 .setFeeder(feeder.parseName(device.getFeeder()))
                 .setProgram(parseProgram(device.getProgram()))
@@ -188,6 +188,11 @@ final class DeviceFileParser {
                     "must be from 0 to %d %s".formatted(maxBound, isTemperature ? "degrees Celsius" : "percent"));
         }
         return (int) Math.round(bound * 10);
+    }
+
+    /** Composes accents, so that a name in a file from another system matches the enrolled one. */
+    private static String readName(Column column) {
+        return Normalizer.normalize(column.getOptionalText(), Normalizer.Form.NFC);
     }
 
     private static String checkIdentifier(Column column, String text) {

@@ -59,6 +59,12 @@ class DeviceFileParserTest {
     }
 
     @Test
+    void composesAccentsInNames() throws IOException {
+        assertThat(parseRows("d1,north,battery,5,Pen\u0303a").getFirst().getFeeder())
+                .isEqualTo("Pe\u00f1a");
+    }
+
+    @Test
     void limitsIdentifiersInBytes() throws IOException {
         assertThat(parseRows("\u00e9".repeat(32) + ",north,battery,5")).hasSize(1);
         assertThatThrownBy(() -> parseRows("\u00e9".repeat(33) + ",north,battery,5"))

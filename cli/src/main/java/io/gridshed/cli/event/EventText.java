@@ -33,7 +33,7 @@ final class EventText {
                 .printTable(out);
         out.println();
         var table = new TextTable(
-                List.of("REGION", "SHARE_MW", "CAPACITY_MW", "CANDIDATES", "NEEDED", "LOCAL_HARD_END", "MW_BY_HOUR"));
+                List.of("REGION", "SHARE_MW", "MW_AT_START", "CANDIDATES", "NEEDED", "LOCAL_HARD_END", "MW_BY_HOUR"));
         for (EventPreview.Region region : preview.regions()) {
             table.addRow(
                     region.region(),

@@ -5,9 +5,13 @@ import static io.gridshed.cli.results.ResultText.formatKilowattHours;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
@@ -100,6 +104,7 @@ final class StatementCommand extends OperatorCommand {
                     total.shedWh,
                     total.adjustmentWh,
                     events);
+            warnAboutEventsWithoutResult(operatorClient, statement);
             writeHomes(directory.resolve("homes.csv"));
             Mappers.JSON
                     .writerWithDefaultPrettyPrinter()
@@ -196,6 +201,19 @@ final class StatementCommand extends OperatorCommand {
                         .addNumber(amounts.adjustmentWh)
                         .addNumber(amounts.shedWh + amounts.adjustmentWh)
                         .endRow();
+            }
+        }
+    }
+
+    private void warnAboutEventsWithoutResult(OperatorClient client, Statement statement) {
+        List<String> settledIds = Lists.transform(statement.events(), SettledEvent::eventId);
+        for (EventSummary event : client.listAll(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class)) {
+            if (Range.closedOpen(statement.firstPeriodStart(), statement.periodEnd())
+                            .contains(event.start())
+                    && event.hardEnd().isAfter(event.start())
+                    && !settledIds.contains(event.eventId())) {
+                getErr().println("MISSING: event_id=" + event.eventId()
+                        + " has no result yet. A later statement with --previous adds it as an adjustment.");
             }
         }
     }

@@ -34,8 +34,8 @@ import picocli.CommandLine.Spec;
 /** The {@code demo} command. */
 @Command(name = "demo", description = "Start a local cluster and a fleet, run one event, verify it, and stop.")
 public final class DemoCommand implements Callable<Integer> {
-    /** On 2 cores, 15 JVMs need minutes to start and leave too little CPU for the devices. */
-    private static final int MIN_REPLICATED_CORE_COUNT = 6;
+    /** On 8 cores, 15 JVMs need over a minute to start and leave too little CPU for the devices. */
+    private static final int MIN_REPLICATED_CORE_COUNT = 12;
 
     private static final int SMALL_DEVICE_COUNT = 20_000;
 
@@ -45,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--device-count",
             paramLabel = "N",
-            description = "The size of the fleet (default: 40000, or 20000 on fewer than 6 cores).")
+            description = "The size of the fleet (default: 40000, or 20000 on fewer than 12 cores).")
     private @Nullable Integer deviceCount;
 
     @Option(names = "--keep", description = "Leave the cluster and the fleet running afterwards, until Ctrl-C.")

@@ -5,14 +5,20 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.gridshed.api.auth.Role;
 import io.gridshed.api.auth.TokenAuthority;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.SecretGenerator;
 import io.gridshed.api.http.HttpServer;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.EventState;
+import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Scope;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.results.CenterResults;
@@ -154,7 +160,17 @@ final class ResultCluster implements AutoCloseable {
                 chains,
                 (_, action, arguments) -> auditEntries.add(action + " " + arguments));
         closer.register(results::close);
-        closer.register(HttpServer.startServer(context, Map.of(), _ -> false, results.getRoutes())::close);
+        List<Route> routes = new ArrayList<>(results.getRoutes());
+        routes.add(Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List one event, which has no result")
+                .respondWithPage(EventSummary.class, _ -> new Page<>(List.of(createUnverifiedEvent()), null)));
+        closer.register(HttpServer.startServer(context, Map.of(), _ -> false, routes)::close);
+    }
+
+    private static EventSummary createUnverifiedEvent() {
+        Instant start = Instant.parse("2026-08-31T20:00:00Z");
+        Instant end = start.plusSeconds(3600);
+        return new EventSummary(
+                "unverified", null, EventState.ENDED, 1, Scope.ALL, 1, start, end, end, 0, 50, Map.of());
     }
 
     private NodeContext openContext(String site) {

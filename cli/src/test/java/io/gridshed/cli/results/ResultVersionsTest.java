@@ -348,9 +348,10 @@ class ResultVersionsTest {
         cluster.client.requestVersion("E1");
         Path august = directory.resolve("august");
         Path september = directory.resolve("september");
-        cluster.runResultsCommand(
-                        "statement", "--from", "2026-08-01T00:00Z", "--to", "2026-09-01T00:00Z", "--output", august)
-                .getSuccessfulOutput();
+        CommandOutput first = cluster.runResultsCommand(
+                "statement", "--from", "2026-08-01T00:00Z", "--to", "2026-09-01T00:00Z", "--output", august);
+        assertThat(first.exitStatus()).isZero();
+        assertThat(first.err()).containsOnlyOnce("MISSING").contains("event_id=unverified");
         north.enrollDevices("renamed");
         north.addReadings(List.of(new Reading(DEVICE, 1, DEVICE_EVENT_WH + 100, Kind.CORRECTION)));
         cluster.client.requestVersion("E1");
