@@ -9,9 +9,9 @@ import io.gridshed.api.config.NodePort;
 import io.gridshed.api.config.SecretGenerator;
 import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.cli.bench.ProcessMemory;
+import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -39,9 +39,7 @@ record BrokerBenchmark(Broker broker, int deviceCount) implements ServerBenchmar
         InetSocketAddress address = node.getBindAddress(NodePort.MQTT);
         var listener = new Broker.TlsListener(
                 address, secrets.getNodeCertificateFile(node.id()), secrets.getNodeKeyFile(node.id()));
-        SslContext tls = SslContextBuilder.forClient()
-                .trustManager(secrets.getAuthorityCertificateFile().toFile())
-                .build();
+        SslContext tls = MqttConnector.createTlsContext(secrets.getAuthorityCertificateFile());
         Path logFile = runDirectory.resolve("broker.log");
         Process process = new ProcessBuilder(broker.prepareCommand(runDirectory, listener))
                 .directory(runDirectory.toFile())

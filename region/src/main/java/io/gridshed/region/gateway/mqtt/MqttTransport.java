@@ -16,6 +16,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.AttributeKey;
@@ -55,7 +56,8 @@ public final class MqttTransport implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 core.getShards().size(),
                 new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
-                provider.createIoHandlerFactory());
+                provider.createIoHandlerFactory(
+                        () -> new BatchingSelectStrategy(core.getSettings().pollIntervalMs())));
     }
 
     /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
@@ -69,6 +71,8 @@ public final class MqttTransport implements AutoCloseable {
             throws IOException {
         SslContext tlsContext = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
+                // A task would only return to the same event loop, and enter the handshake a second time.
+                .option(OpenSslContextOption.USE_TASKS, false)
                 .build();
         var transport = new MqttTransport(core, deviceSecret, tlsContext, provider);
         ChannelFuture binding = new ServerBootstrap()

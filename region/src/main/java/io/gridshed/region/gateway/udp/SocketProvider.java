@@ -2,8 +2,10 @@ package io.gridshed.region.gateway.udp;
 
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.region.gateway.shard.Worker;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -16,6 +18,7 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.StandardSocketOptions;
+import java.nio.channels.spi.SelectorProvider;
 
 /** The two Netty transports on which a gateway runs. */
 public enum SocketProvider {
@@ -37,7 +40,13 @@ public enum SocketProvider {
     }
 
     public IoHandlerFactory createIoHandlerFactory() {
-        return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return createIoHandlerFactory(DefaultSelectStrategyFactory.INSTANCE);
+    }
+
+    public IoHandlerFactory createIoHandlerFactory(SelectStrategyFactory strategies) {
+        return this == EPOLL
+                ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
     }
 
     public Class<? extends ServerChannel> getServerChannelType() {

@@ -15,6 +15,10 @@ class TopicFiltersTest {
         "d/1/+/sync,true",
         "d/1/down/sync,true",
         "d/1/down/sync/#,true",
+        "d/1/down/+,true",
+        "d/1/down/syn,false",
+        "d/1/down/syncs/#,false",
+        "d/1/down/sync/+/#,false",
         "d/1/+,false",
         "d/1/down/sync/+,false",
         "d/1/down/desired,false"

@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -42,14 +43,20 @@ public final class MqttConnector implements Closeable {
                     "%d MQTT devices need more than the limit of %d open files; lower mqtt_fraction or use more shards"
                             .formatted(deviceCount, system.getMaxFileDescriptorCount()));
         }
-        tlsContext = SslContextBuilder.forClient()
-                .trustManager(authorityFile.toFile())
-                .endpointIdentificationAlgorithm("HTTPS")
-                .build();
+        tlsContext = createTlsContext(authorityFile);
         threads = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(deviceCount, CONNECTIONS_PER_THREAD),
                 new DefaultThreadFactory("fleet-mqtt", /* daemon= */ true),
                 NioIoHandler.newFactory());
+    }
+
+    /** Offers X25519 alone, as a small device does. Netty's default adds ML-KEM, which few brokers accept. */
+    public static SslContext createTlsContext(Path authorityFile) throws IOException {
+        return SslContextBuilder.forClient()
+                .trustManager(authorityFile.toFile())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
+                .build();
     }
 
     /** Connects, logs in and subscribes in the background. */
