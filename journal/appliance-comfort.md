@@ -54,3 +54,14 @@ minutes. 200,000 tanks, of which 0.77% fall below 40 °C uncurtailed.
 | 120 L | 0 | | 0 |
 
 Reacting to the draw gains little, because the reserve's threshold has usually started the element by then; we left it out.
+
+## Response of each model
+
+Mean watts per device for an event from 16:00 to 19:00 with the default actions (20,000 devices of each type):
+
+| Type | Load | Shed in hour 1 | Hour 2 | Hour 3 | First hour after release |
+|---|---|---|---|---|---|
+| `thermostat` | 2,113 | 2,108 | 991 | 226 | -1,381 |
+| `water_heater` | 432 | 80 | 179 | 186 | -460 |
+| `battery` | 0 | 4,999 | 2,244 | 0 | -2,000 |
+| `ev_charger` | 812 | 580 | 820 | 1,036 | -1,290 |

@@ -126,3 +126,29 @@ held 192 MW, and zero under a duration limit shorter than the event. Rounds star
 the same on the response curve, which is a deconvolution. Devices that reach their duration limit stay in the measured cohort, so
 the curve includes their rebound. Their release is reported at once while other reports are 13 s old, which probably explains
 why the hour that contains it is underestimated.
+
+## Real processes, up to c091634
+
+```sh
+GRIDSHED_SERVER_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 \
+    ./gridshed scenario run scenarios/long-hold.yaml --device-count 200000 --seed 1 --output /tmp/hold
+```
+
+These ran on 8-core virtual machines. At 200,000 devices the last two scenarios ran three or four to a machine, with
+`--set cluster.nodes_per_region=1 --set cluster.center_nodes=1`. The figures are from `events[]` in `report.json`, without the
+3 minutes after the start and each amend. No run had a violation in its history or a counted comfort violation.
+
+| Scenario | Devices | Seeds | Minutes within 2% | Within 5% | Reported MW, p95 error | Restore step | Verified total against the truth |
+|---|---|---|---|---|---|---|---|
+| `long-hold` | 1,000,000 | 4 | 76 of 76 | 76 | 1.9% | 20-21% | -0.5% to +0.7% |
+| `long-hold-statistical` | 1,000,000 | 5 | 86 of 95 | 95 | 2.4% | 11% | -0.6% to +1.2% |
+| `mass-opt-out` | 1,000,000 | 5 | 35 of 35 | 35 | 1.7% | 27% | -0.2% to +0.2% |
+| `long-hold` | 200,000 | 5 | 89 of 95 | 95 | 2.6% | 19% | -0.9% to -0.3% |
+| `long-hold-statistical` | 200,000 | 4 | 51 of 76 | 72 | 6.0% | 10-12% | -0.6% to +1.7% |
+| `mass-opt-out` | 200,000 | 5 | 35 of 35 | 35 | 2.2% | 26-27% | -0.6% to +0.5% |
+| `region-outage` | 200,000 | 5 | 67 of 85 | 84 | 3.4% | 18-19% | -3.8% to -1.3% |
+
+The runs of 1,000,000 devices had a machine each, and no JVM option. In their long holds, 170 of 171 minutes were within 3%.
+Seed 4 of both holds ran out of CPU twice and lost the target; on a third machine the statistical one completed, and the
+physical one was lost with its machine. The 95% interval of the verified total covered the truth in all nine `long-hold` runs at 200,000 devices. In `region-outage` the offline devices
+never upload their readings, so their shed is not credited. At most 3 devices in a run started curtailment more than 3 times.

@@ -134,3 +134,8 @@ defect was in a clock, a rebuild or a client.
   the readings log usually took 20 to 35 s, and up to 65 s. Replay of the log is the likely cause; it was not profiled.
 - A result request whose region fails while it computes returned only minutes later in run 3. Its call to the region may last 5 minutes.
 - Not tested: five voters, a corrupt disk, a suspended machine, and backup and restore under load.
+
+## Scenarios on one machine, before c091634
+
+`cancel-race` and `split-leadership` had 0 violations with 1M devices on seeds 1 to 5, and with about 16,000 of 40,000 devices on MQTT.
+In `split-leadership`, true shed stayed within 2% of the target in every minute while the cut-off region replaced its opt-outs.

@@ -33,3 +33,8 @@ These are written histories. The [deterministic simulation](deterministic-simula
 `split-leadership.yaml` with 10,000 devices gave every check at least one case, and no violation. `cancel-race.yaml` with 20,000
 gave no violation either, with the machine's load above 100 in both runs. A history of 1,000,000 devices took 13.5 s and 56
 CPU-seconds with `-Xmx600m`, in one run. No history of 5,000,000 has been checked yet.
+
+## Cost, at c091634
+
+A history of 1,000,000 devices with one event and its cancel takes 14 s (56 CPU-seconds) in a heap of 600 MB, on a busy 32-core
+virtual machine.

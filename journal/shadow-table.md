@@ -72,3 +72,33 @@ with the old code, at 1.8M devices and a load average of 25 to 50:
 
 Before the change, 5M devices took 14.9 s to enroll and 9 to 10 s to restore. Storing the slot array in the snapshot would
 remove most of the restore, at the cost of fixing the hash in the format. We have not tried it.
+
+## Cost of each operation, at c091634
+
+Measured by calling `RegionStateMachine.applyEntry` in one JVM (JDK 25, G1, 3 GB heap, 4 processors) on a busy 32-core
+AMD EPYC virtual machine. Parsing is included; replication is not. Ranges are over seven runs.
+
+| Operation, 1.8M devices | Time |
+|---|---|
+| Round that adds 500,000 devices | 25-46 ms; 140-210 ms as the JVM's first round |
+| Cancel of 500,000 | 10-18 ms; 22-36 ms as the first |
+| Renewal of 500,000 | 6-11 ms |
+| Reading one desired state | 46-230 ns |
+| Enrolling all devices | 2.8-4.0 s (three runs) |
+| Snapshot: capture on the apply thread | 1-3 ms; 22-52 ms as the first |
+| Snapshot: write 97 MB, restore | 0.7-2.0 s, 1.7-2.9 s (three runs) |
+
+The state takes 108 bytes of heap per device, with 15-byte device identifiers and 13-byte home identifiers. Each event's
+assignment history stays in memory and in snapshots after the event finishes.
+
+## Size of the state that stays, at c091634
+
+| State | Heap | Snapshot |
+|---|---|---|
+| A finished event, in a region | 9.4 MB | 6-11 MB |
+| A request's audit record and decision, at the center | 1.1 kB | 0.7 kB |
+
+The event is four hours long, with 1,441 rounds, in a region of 1.8M devices. Its first round takes 24% of them, and each
+later one adds about 450 and releases about 450. The size falls with the region's size and the event's length. The request is a refusal
+with 300 bytes of arguments; the audit log cuts arguments at 2,000 characters. Both were measured on JDK 25 by applying
+synthetic entries to the state machines.
