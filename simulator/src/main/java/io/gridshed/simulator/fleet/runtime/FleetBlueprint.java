@@ -5,6 +5,7 @@ import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.FleetOptions;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
+import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,12 @@ public record FleetBlueprint(
         long originMillis,
         @Nullable MqttConnector mqttConnector) {
     AgentSettings createAgentSettings() {
-        return AgentSettings.DEFAULTS.withReadingIntervalSeconds(
-                options.population().getDefinition().telemetry().intervalSeconds());
+        FleetDefinition definition = options.population().getDefinition();
+        return AgentSettings.DEFAULTS
+                .withReadingIntervalSeconds(definition.telemetry().intervalSeconds())
+                .withSessionCount(definition.fleet().sessionCount())
+                .withKeepaliveMillis(
+                        AgentSettings.DEFAULTS.keepaliveMillis(),
+                        1000 * definition.fleet().maxKeepaliveSeconds());
     }
 }

@@ -1,13 +1,16 @@
 package io.gridshed.simulator.fleet.settings;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.protocol.message.Limits.checkRange;
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkFraction;
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkFractionSum;
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkNonNegative;
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkPresent;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.ImmutableMap;
+import io.gridshed.agent.AgentSettings;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param feederSizeSigma the standard deviation of the logarithm of a feeder's size
  * @param devicesPerHomeMean the devices of a home share a feeder and a link
+ * @param sessionCount the sessions of each device; 0 selects the agent's default
+ * @param maxKeepaliveSeconds the limit of the adaptive keepalive interval; 0 selects the agent's default
  * @param traceFile the readings file that the {@code trace} load model replays
  * @param traceStart the time in that file at which the replay starts; by default one day before its end
  */
@@ -34,6 +39,8 @@ public record FleetSettings(
         double optedOutFraction,
         double permanentlyOfflineFraction,
         double mqttFraction,
+        int sessionCount,
+        @JsonProperty("max_keepalive_s") int maxKeepaliveSeconds,
         LoadModel loadModel,
         @Nullable String traceFile,
         @Nullable Instant traceStart,
@@ -56,6 +63,11 @@ public record FleetSettings(
         checkFraction("opted_out_fraction", optedOutFraction);
         checkFraction("permanently_offline_fraction", permanentlyOfflineFraction);
         checkFraction("mqtt_fraction", mqttFraction);
+        AgentSettings defaults = AgentSettings.DEFAULTS;
+        sessionCount = sessionCount == 0 ? defaults.sessionCount() : sessionCount;
+        checkRange("session_count", sessionCount, 1, 3);
+        maxKeepaliveSeconds = maxKeepaliveSeconds == 0 ? defaults.maxKeepaliveMillis() / 1000 : maxKeepaliveSeconds;
+        checkRange("max_keepalive_s", maxKeepaliveSeconds, defaults.keepaliveMillis() / 1000, 180);
         loadModel = requireNonNullElse(loadModel, LoadModel.PHYSICAL);
         deviceTypes = ImmutableMap.copyOf(checkPresent("device_types", deviceTypes));
         checkFractionSum(
