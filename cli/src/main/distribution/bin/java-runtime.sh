@@ -26,20 +26,22 @@ MESSAGE
 run_cli() {
   local classpath=$1
   shift
-  local simulator_options=
+  # Compile the branches that only an event takes, so that the first event does not deoptimize.
+  local latency_options="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:MetaspaceSize=256m"
+  [[ $OSTYPE != linux* ]] || latency_options+=" -XX:+UseTransparentHugePages"
+  local command_options=
   if [[ ${1:-} =~ ^(scenario|fleet|bench|bench-brokers)$ ]]; then
-    # Millions of long-lived agents: a collector without concurrent work, a large young generation, few TLB misses.
-    simulator_options="-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=3 -XX:MetaspaceSize=256m"
-    # Compile the branches that only an event takes, so that the first event does not deoptimize.
-    simulator_options+=" -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
-    [[ $OSTYPE != linux* ]] || simulator_options+=" -XX:+UseTransparentHugePages"
+    # Millions of long-lived agents: a collector without concurrent work, and a large young generation.
+    command_options="$latency_options -XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=3"
+  elif [[ ${1:-} == server ]]; then
+    command_options="$latency_options -XX:InitialRAMPercentage=12 -XX:+ExitOnOutOfMemoryError"
   elif [[ ${1:-} == simulate ]]; then
-    simulator_options="-XX:+UseSerialGC -Xmx1g -Xmn512m"
+    command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m"
   fi
   # The simulate command opens java.lang to schedule virtual threads itself.
   # shellcheck disable=SC2086 # Each variable holds several options.
   CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     --add-opens=java.base/java.lang=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
-    $simulator_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
+    $command_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }
