@@ -2,8 +2,10 @@ package io.gridshed.api.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.gridshed.api.format.InvalidInputException;
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -76,6 +78,18 @@ public final class Checks {
             }
         }
         return ids.stream().distinct().toList();
+    }
+
+    /** Composes the accents of a home, substation or feeder name, which systems encode in two ways. */
+    public static String normalizeName(String name) {
+        return Normalizer.normalize(name, Normalizer.Form.NFC);
+    }
+
+    /** Like {@link #normalizeIds}, for the names of homes, substations and feeders. */
+    static List<String> normalizeNames(String field, @Nullable List<String> names) {
+        return normalizeIds(
+                field,
+                names == null ? null : Lists.transform(names, name -> name == null ? null : normalizeName(name)));
     }
 
     private static String formatNumber(double value) {

@@ -25,7 +25,7 @@ public record ExemptionRequest(
     public ExemptionRequest {
         kind = requireNonNullElse(kind, ExemptionKind.EXEMPTION);
         deviceIds = Checks.normalizeIds("device_ids", deviceIds);
-        homeIds = Checks.normalizeIds("home_ids", homeIds);
+        homeIds = Checks.normalizeNames("home_ids", homeIds);
         Checks.checkRange(
                 "The number of device_ids and home_ids", deviceIds.size() + homeIds.size(), 1, Checks.MAX_ID_COUNT);
         Checks.checkText("reason", reason);

@@ -41,6 +41,6 @@ public record Scope(
         Checks.checkInput(
                 !values.isEmpty() && values.size() <= MAX_LIST_SIZE,
                 field + " must have 1 to " + MAX_LIST_SIZE + " elements, or be left out");
-        return Checks.normalizeIds(field, values);
+        return Checks.normalizeNames(field, values);
     }
 }

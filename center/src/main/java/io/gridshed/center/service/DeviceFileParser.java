@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.api.operator.Checks;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.IntColumn;
@@ -190,9 +191,8 @@ final class DeviceFileParser {
         return (int) Math.round(bound * 10);
     }
 
-    /** Composes accents, so that a name in a file from another system matches the enrolled one. */
     private static String readName(Column column) {
-        return Normalizer.normalize(column.getOptionalText(), Normalizer.Form.NFC);
+        return Checks.normalizeName(column.getOptionalText());
     }
 
     private static String checkIdentifier(Column column, String text) {

@@ -6,6 +6,7 @@ import io.gridshed.api.results.ResultResponses.Evidence;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.PublishedManifest;
@@ -58,21 +59,20 @@ final class ExportCommand extends OperatorCommand {
                         version.event().signed());
             }
             GroupTotals totals = new GroupTotals();
-            for (RegionReference newest : versions.getLast().event().manifest().regions()) {
-                exportRegion(client, layout, newest, totals);
+            for (RegionReference region : versions.getLast().event().manifest().regions()) {
+                exportRegion(client, layout, region, totals);
             }
             Files.writeString(layout.getTotalsFile(), totals.formatCsv());
             output.commitFiles();
         }
-        Summary summary = new Summary(
-                outputDirectory.toString(),
-                versions.size(),
-                versions.getLast().event().hash());
+        PublishedManifest<EventManifest> newest = versions.getLast().event();
+        Summary summary =
+                new Summary(outputDirectory.toString(), newest.manifest().version(), newest.hash());
         printResult(
                 summary,
                 out -> out.printf(
                         "Exported %d versions to %s.%nNewest hash, to give to an auditor separately: %s%n",
-                        summary.newestVersion, summary.directory, summary.newestHash));
+                        versions.size(), summary.directory, summary.newestHash));
         return ExitStatus.SUCCESS;
     }
 
