@@ -2,7 +2,6 @@ package io.gridshed.api.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import io.gridshed.api.format.InvalidInputException;
 import java.math.BigDecimal;
 import java.text.Normalizer;
@@ -87,9 +86,10 @@ public final class Checks {
 
     /** Like {@link #normalizeIds}, for the names of homes, substations and feeders. */
     static List<String> normalizeNames(String field, @Nullable List<String> names) {
-        return normalizeIds(
-                field,
-                names == null ? null : Lists.transform(names, name -> name == null ? null : normalizeName(name)));
+        return normalizeIds(field, names).stream()
+                .map(Checks::normalizeName)
+                .distinct()
+                .toList();
     }
 
     private static String formatNumber(double value) {
