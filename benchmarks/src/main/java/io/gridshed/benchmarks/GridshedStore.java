@@ -123,7 +123,8 @@ final class GridshedStore implements ComparedStore {
         ReplicatedLog log = RaftLog.startLog(options, source);
         var validator = new ReadingValidator(
                 GRID, ReadingSettings.DEFAULT, _ -> RATED_WATTS, () -> toMillis(workload.getIntervalCount()));
-        var sink = new LogReadingSink(log, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+        var sink =
+                new LogReadingSink(log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
         return new Replica(directory, store, source, log, sink);
     }
 

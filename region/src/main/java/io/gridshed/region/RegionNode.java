@@ -7,16 +7,19 @@ import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.api.server.RunningNode;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.gateway.Gateway;
 import io.gridshed.region.readings.RegionReadings;
+import io.gridshed.region.readings.UploadRelay;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -32,31 +35,36 @@ public final class RegionNode {
         var observations = new DeviceObservations();
         RegionControl control = RegionControl.startControl(context, observations);
         closer.register(control::close);
-        ResultStore resultStore = ResultStore.openStore(context);
-        RegionReadings readings = RegionReadings.startReadings(context, control, resultStore, resultStore);
-        closer.register(readings::close);
-        RegionResults results = RegionResults.startResults(
-                context, control, readings.getSource(), readings.getResultsLog(), resultStore);
-        closer.register(results::close);
+        List<BindableService> services = new ArrayList<>();
+        Map<String, ReplicatedLog> logs = new HashMap<>(Map.of(LogKind.CONTROL.getLogName(), control.getLog()));
+        ReadingSink readingSink;
+        if (context.node().isVoter()) {
+            ResultStore resultStore = ResultStore.openStore(context);
+            RegionReadings readings = RegionReadings.startReadings(context, control, resultStore, resultStore);
+            closer.register(readings::close);
+            RegionResults results = RegionResults.startResults(
+                    context, control, readings.getSource(), readings.getResultsLog(), resultStore);
+            closer.register(results::close);
+            services.addAll(readings.createServices());
+            services.add(results.getService());
+            logs.put(LogKind.READINGS.getLogName(), readings.getResultsLog());
+            readingSink = readings.getSink();
+        } else {
+            var relay = new UploadRelay(context, control);
+            closer.register(relay::close);
+            readingSink = relay.getSink();
+        }
         RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
         closer.register(scheduler::close);
-        Gateway gateway = Gateway.start(context, control, observations, readings.getSink());
+        Gateway gateway = Gateway.start(context, control, observations, readingSink);
         closer.register(gateway::close);
 
-        List<BindableService> services = new ArrayList<>(control.createServices(scheduler));
+        services.addAll(control.createServices(scheduler));
         services.addAll(gateway.getServices());
-        services.add(results.getService());
-        services.add(readings.getService());
-        services.add(readings.getForwardingService());
         closer.register(RpcServer.startServer(context.node(), context.secrets(), services)::close);
 
-        List<Route> routes = new ArrayList<>(results.getRoutes());
+        List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         routes.addAll(control.createRoutes());
-        Map<String, ReplicatedLog> logs = Map.of(
-                LogKind.CONTROL.getLogName(),
-                control.getLog(),
-                LogKind.READINGS.getLogName(),
-                readings.getResultsLog());
         return new RunningNode.OperatorApi(routes, logs, control.getAuditRecorder(), control::isTokenRevoked);
     }
 }

@@ -63,6 +63,6 @@ public record LogOptions(
 
         /** For the readings log, where throughput matters most. */
         public static final Tuning BULK =
-                new Tuning(Duration.ofSeconds(1), Duration.ofSeconds(20), Duration.ofSeconds(5), 100_000, 256L << 20);
+                new Tuning(Duration.ofSeconds(1), Duration.ofSeconds(20), Duration.ofSeconds(5), 100_000, 128L << 20);
     }
 }

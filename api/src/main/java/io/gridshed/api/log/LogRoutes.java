@@ -58,6 +58,10 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, Au
 
     private Members setMembers(Request request) throws IOException {
         String site = context.node().site();
+        if (!context.node().isVoter()) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "node=" + context.node().id() + " is no member of the readings log. Send this to a voter.");
+        }
         List<NodeConfig> nodes = request.readJson(MembersRequest.class).nodes();
         if (nodes == null
                 || nodes.stream().anyMatch(node -> node == null || !node.site().equals(site))) {

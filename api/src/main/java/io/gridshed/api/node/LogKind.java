@@ -29,15 +29,25 @@ public enum LogKind {
 
     /** Returns the logs of which {@code node} holds a replica. */
     public static List<LogKind> getKinds(NodeConfig node) {
-        return node.isCenter() ? List.of(CENTER) : List.of(CONTROL, READINGS);
+        if (node.isCenter()) {
+            return List.of(CENTER);
+        }
+        return node.isVoter() ? List.of(CONTROL, READINGS) : List.of(CONTROL);
     }
 
     public String getLogName() {
         return logName;
     }
 
-    public List<LogPeer> getPeers(ClusterConfig config, String site) {
+    /** Returns the nodes of {@code site} that hold a replica of this log. */
+    public List<NodeConfig> getMembers(ClusterConfig config, String site) {
         return config.getSiteNodes(site).stream()
+                .filter(node -> getKinds(node).contains(this))
+                .toList();
+    }
+
+    public List<LogPeer> getPeers(ClusterConfig config, String site) {
+        return getMembers(config, site).stream()
                 .map(peer -> new LogPeer(peer.id(), peer.host(), peer.getPort(port), peer.isVoter()))
                 .toList();
     }

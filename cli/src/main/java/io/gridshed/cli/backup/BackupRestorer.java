@@ -98,7 +98,7 @@ final class BackupRestorer {
             Checks.checkInput(!Files.exists(nodeDirectory), nodeDirectory + " exists. Move it away first.");
         }
         for (String site : sites) {
-            for (LogKind log : LogKind.getKinds(config.getSiteNodes(site).getFirst())) {
+            for (LogKind log : LogKind.getKinds(config.getVoters(site).getFirst())) {
                 manifest.verifyArchive(backupDirectory, site, log);
             }
         }
@@ -180,7 +180,7 @@ final class BackupRestorer {
 
     /** The term is the time in seconds, which exceeds the number of elections in any earlier group. */
     private void createLogs(String site, LogKind log, long lastIndex, Path snapshot) throws IOException {
-        for (NodeConfig node : config.getSiteNodes(site)) {
+        for (NodeConfig node : log.getMembers(config, site)) {
             Path nodeDirectory = ClusterDirectory.createPrivateDirectories(getStagedDirectory(node));
             RaftLog.restoreGroup(
                     log.getOptions(config, node, cluster.getSecrets(), nodeDirectory),

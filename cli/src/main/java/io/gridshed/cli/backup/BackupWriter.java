@@ -44,7 +44,7 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
                 config.getSiteNames().stream().filter(sites::contains).toList()) {
             try {
                 archives.addAll(
-                        downloadSite(backupDirectory, config.getSiteNodes(site).getFirst(), cipher));
+                        downloadSite(backupDirectory, config.getVoters(site).getFirst(), cipher));
             } catch (ProblemException | IOException e) {
                 progress.println("Cannot back up site=" + site + ": " + e.getMessage());
                 failedSites.add(site);
@@ -67,7 +67,8 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
         progress.println("Reading the " + log.getLogName() + " log of " + site);
         ApiRequest request = ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
                 .withAttemptTimeout(SNAPSHOT_TIMEOUT);
-        try (var client = OperatorClient.connectToSite(cluster, site);
+        try (var client = OperatorClient.connectToSite(
+                        cluster, cluster.readConfig().getVoters(site), OperatorClient.DEFAULT_RETRY_TIMEOUT);
                 InputStream body = client.openResponse(request)) {
             cipher.encryptToFile(body, file);
         }

@@ -51,7 +51,7 @@ public final class LogCommand {
                 .withAttemptTimeout(MEMBERSHIP_CHANGE_TIMEOUT);
         return sendRequest(
                 directory,
-                nodes,
+                config.getVoters(site),
                 request,
                 "The members of " + site + " are "
                         + nodes.stream().map(NodeConfig::id).toList() + ".");

@@ -72,12 +72,12 @@ class ReadingsCommandTest {
         CLOSER.register(readings::close);
         List<BindableService> services =
                 new ArrayList<>(control.createServices(_ -> CapacityQuote.getDefaultInstance()));
-        services.add(readings.getService());
+        services.addAll(readings.createServices());
         CLOSER.register(RpcServer.startServer(region.node(), region.secrets(), services)::close);
         NodeContext center = NodeContext.openContext(
                 cluster, config.getSiteNodes(ClusterConfig.CENTER).getFirst().id());
         CLOSER.register(center::close);
-        CLOSER.register(CenterNode.startNode(center)::close);
+        CLOSER.register(CenterNode.startNode(center));
 
         String devices =
                 "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\n";

@@ -148,7 +148,8 @@ final class ResultCluster implements AutoCloseable {
         regionCloser.register(results::close);
         regionCloser.register(
                 RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
-        regionCloser.register(HttpServer.startServer(context, Map.of(), _ -> false, results.getRoutes())::close);
+        regionCloser.register(
+                HttpServer.startServer(context, Map.of(), _ -> false, RegionResults.createRoutes(context))::close);
     }
 
     private void startCenter(List<String> regionNames) {

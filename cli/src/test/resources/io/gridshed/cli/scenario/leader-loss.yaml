@@ -4,6 +4,7 @@ seed: 1
 device_count: 2000
 feeder_count: 4
 cluster:
+  non_voters_per_region: 1
   settings:
     dispatch: {round_interval: PT5S}
 fleet:

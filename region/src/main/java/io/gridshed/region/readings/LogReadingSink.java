@@ -6,7 +6,6 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.wire.MalformedMessageException;
-import io.gridshed.replication.ReplicatedLog;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -34,7 +33,7 @@ public final class LogReadingSink implements ReadingSink {
     private final UploadQueue backlogQueue;
     private final Counter unstorableChunkCount;
 
-    public LogReadingSink(ReplicatedLog log, ReadingValidator validator, TimeSource timeSource, MeterRegistry metrics) {
+    public LogReadingSink(EntryAppender log, ReadingValidator validator, TimeSource timeSource, MeterRegistry metrics) {
         this.validator = validator;
         currentQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_CURRENT_IN_FLIGHT_COUNT);
         backlogQueue = new UploadQueue(log, timeSource, QUEUE_CAPACITY_BYTES, MAX_BACKLOG_IN_FLIGHT_COUNT);

@@ -5,19 +5,18 @@ import com.google.common.collect.ListMultimap;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.protocol.message.UploadRejection;
-import io.gridshed.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -33,20 +32,20 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     private final ReadingSink localSink;
     private final DeviceRegistry registry;
-    private final ReplicatedLog log;
-    private final ReadingOutbox outbox;
+    private final EntryAppender log;
+    private final LongSupplier outboxSizeBytes;
     private final long outboxCapacityBytes;
 
     public OwnerRoutingSink(
             ReadingSink localSink,
             DeviceRegistry registry,
-            ReplicatedLog log,
-            ReadingOutbox outbox,
+            EntryAppender log,
+            LongSupplier outboxSizeBytes,
             long outboxCapacityBytes) {
         this.localSink = localSink;
         this.registry = registry;
         this.log = log;
-        this.outbox = outbox;
+        this.outboxSizeBytes = outboxSizeBytes;
         this.outboxCapacityBytes = outboxCapacityBytes;
     }
 
@@ -62,7 +61,7 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     @Override
     public boolean hasCapacityFor(int deviceIndex, ReadingChunk chunk) {
-        return outbox.getSizeBytes() < outboxCapacityBytes
+        return outboxSizeBytes.getAsLong() < outboxCapacityBytes
                 || !precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis());
     }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import com.github.luben.zstd.Zstd;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -74,7 +75,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 storeBatch(new LoggedBatch(
                         index,
                         false,
-                        entry.getUpload().getPackedChunks().toByteArray(),
+                        Zstd.decompress(entry.getUpload().getCompressedChunks().toByteArray()),
                         Map.copyOf(entry.getUpload().getLimitWattHoursMap())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
             case EXPIRE_BEFORE_MILLIS -> {

@@ -19,11 +19,12 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** The readings log and store of one cell node. */
+/** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
     private static final long RETENTION_PERIOD_MINUTES = 30;
     private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
@@ -34,9 +35,7 @@ public final class RegionReadings implements AutoCloseable {
     private final SegmentStore store;
     private final ReadingsStateMachine stateMachine;
     private final ReplicatedLog log;
-    private final ReadingValidator validator;
-    private final LogReadingSink sink;
-    private final OwnerRoutingSink routingSink;
+    private final UploadPipeline uploads;
 
     /** One thread per region, so that an unreachable one delays no other. */
     private final ScheduledExecutorService forwardingThreads;
@@ -48,11 +47,6 @@ public final class RegionReadings implements AutoCloseable {
             throws IOException {
         this.control = control;
         var grid = new ReadingGrid(context.config().readingIntervalS());
-        validator = new ReadingValidator(
-                grid,
-                ReadingSettings.fromConfig(context.config()),
-                control.getState().getRegistry()::getRatedWatts,
-                control::getRegionTimeMillis);
         LogOptions options = context.getLogOptions(LogKind.READINGS);
         store = new SegmentStore(
                 context.dataDirectory().resolve("readings-store"),
@@ -61,13 +55,8 @@ public final class RegionReadings implements AutoCloseable {
                 options.fatalErrorHandler());
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
         log = RaftLog.startLog(options, stateMachine);
-        sink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
-        routingSink = new OwnerRoutingSink(
-                sink,
-                control.getState().getRegistry(),
-                log,
-                stateMachine.getOutbox(),
-                OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
+        uploads = UploadPipeline.startPipeline(
+                context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, timer);
         forwardingThreads = Executors.newScheduledThreadPool(
                 context.config().regions().size(),
                 Thread.ofVirtual().name("readings-forwarder").factory());
@@ -89,11 +78,6 @@ public final class RegionReadings implements AutoCloseable {
             var readings = new RegionReadings(context, control, results, pins);
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
-            var _ = readings.timer.scheduleWithFixedDelay(
-                    readings.sink::startCommitInterval,
-                    0,
-                    LogReadingSink.COMMIT_INTERVAL.toMillis(),
-                    TimeUnit.MILLISECONDS);
             context.config().regions().forEach(region -> readings.startForwarder(context, region));
             return readings;
         } catch (IOException e) {
@@ -102,7 +86,7 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     public ReadingSink getSink() {
-        return routingSink;
+        return uploads.routingSink();
     }
 
     public ReadingSource getSource() {
@@ -114,14 +98,12 @@ public final class RegionReadings implements AutoCloseable {
         return new ResultsLog(log);
     }
 
-    /** Returns the service through which the center imports and corrects readings. */
-    public BindableService getService() {
-        return new ReadingFileService(control, validator, sink, log);
-    }
-
-    /** Returns the service through which other regions deliver the readings of devices that moved there. */
-    public BindableService getForwardingService() {
-        return new ForwardedReadingService(control, routingSink);
+    /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
+    public List<BindableService> createServices() {
+        return List.of(
+                new ReadingFileService(control, uploads.validator(), uploads.localSink(), log),
+                new ForwardedReadingService(control, uploads.routingSink()),
+                new UploadRelayService(log, stateMachine.getOutbox()));
     }
 
     @Override
@@ -145,7 +127,7 @@ public final class RegionReadings implements AutoCloseable {
                 control,
                 log,
                 stateMachine.getOutbox(),
-                sink);
+                uploads.localSink());
         var _ = forwardingThreads.scheduleWithFixedDelay(
                 forwarder::deliverOutbox, 0, FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -154,7 +136,7 @@ public final class RegionReadings implements AutoCloseable {
     private void proposeExpiry() {
         if (log.getStatus().isLeader() && control.isClockValid()) {
             var _ = log.appendEntry(ReadingsStateMachine.createEntry()
-                    .setExpireBeforeMillis(validator.getRetentionStartMillis())
+                    .setExpireBeforeMillis(uploads.validator().getRetentionStartMillis())
                     .build()
                     .toByteArray());
         }

@@ -1,11 +1,11 @@
 package io.gridshed.region.readings;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.proto.UploadEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogUnavailableException;
-import io.gridshed.replication.ReplicatedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,8 +23,9 @@ final class UploadQueue {
     private static final int IMMEDIATE_COMMIT_BYTES = 512 << 10;
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
     private static final int MAX_BYTES_PER_LIMIT = 14;
+    private static final int COMPRESSION_LEVEL = 1;
 
-    private final ReplicatedLog log;
+    private final EntryAppender log;
     private final TimeSource timeSource;
     private final long capacityBytes;
     private final int maxInFlightCount;
@@ -41,7 +42,7 @@ final class UploadQueue {
         }
     }
 
-    UploadQueue(ReplicatedLog log, TimeSource timeSource, long capacityBytes, int maxInFlightCount) {
+    UploadQueue(EntryAppender log, TimeSource timeSource, long capacityBytes, int maxInFlightCount) {
         this.log = log;
         this.timeSource = timeSource;
         this.capacityBytes = capacityBytes;
@@ -94,7 +95,7 @@ final class UploadQueue {
             upload.batch().writeTo(packed);
             entry.putAllLimitWattHours(upload.limitWattHours());
         }
-        entry.setPackedChunks(UnsafeByteOperations.unsafeWrap(packed.array()));
+        entry.setCompressedChunks(UnsafeByteOperations.unsafeWrap(Zstd.compress(packed.array(), COMPRESSION_LEVEL)));
         var _ = log.appendEntry(ReadingsStateMachine.createEntry()
                         .setUpload(entry)
                         .build()

@@ -15,18 +15,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** The verifier of one cell node. */
+/** The verifier of one voter. */
 public final class RegionResults implements AutoCloseable {
     private static final long SCHEDULING_PERIOD_MILLIS = 1000;
 
-    private final NodeContext context;
     private final VersionPublisher publisher;
     private final ResultService service;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("result-scheduler").daemon().factory());
 
-    private RegionResults(NodeContext context, VersionPublisher publisher, ResultService service) {
-        this.context = context;
+    private RegionResults(VersionPublisher publisher, ResultService service) {
         this.publisher = publisher;
         this.service = service;
     }
@@ -38,7 +36,7 @@ public final class RegionResults implements AutoCloseable {
         var publisher = new VersionPublisher(
                 context.getRegion(), settings, context.secrets().readResultsKey(), control, source, log, store);
         var reader = new VersionReader(store, source, control.getState().getRegistry());
-        var results = new RegionResults(context, publisher, new ResultService(control, log, reader, publisher));
+        var results = new RegionResults(publisher, new ResultService(control, log, reader, publisher));
         var scheduler = new VersionScheduler(settings, control, source, store, publisher);
         var _ = results.timer.scheduleWithFixedDelay(
                 scheduler::publishDueVersions,
@@ -53,7 +51,7 @@ public final class RegionResults implements AutoCloseable {
     }
 
     /** Returns the routes for this region's own versions, which work while the center is unreachable. */
-    public List<Route> getRoutes() {
+    public static List<Route> createRoutes(NodeContext context) {
         return RegionalResultRoutes.createRoutes(
                 region -> {
                     String ownRegion = context.node().site();

@@ -6,13 +6,11 @@ import static io.gridshed.region.readings.TestBatches.createChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.google.common.reflect.Reflection;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.OutcomeUnknownException;
-import io.gridshed.replication.ReplicatedLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,10 +27,10 @@ class BackpressureTest {
     private final Deque<CompletableFuture<AppliedEntry>> appends = new ArrayDeque<>();
     private long nowMillis;
     private final LogReadingSink sink = new LogReadingSink(
-            Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> {
+            _ -> {
                 appends.add(new CompletableFuture<>());
                 return appends.getLast();
-            }),
+            },
             new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 0, () -> TestBatches.toMillis(1000)),
             new TimeSource() {
                 @Override

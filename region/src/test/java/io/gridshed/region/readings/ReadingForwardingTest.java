@@ -288,7 +288,8 @@ class ReadingForwardingTest {
             readings = stateMachine;
             log = new InMemoryLog(readings);
             var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 3000, this::getRegionTimeMillis);
-            var logSink = new LogReadingSink(log, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+            var logSink = new LogReadingSink(
+                    log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
             // No timer runs here, so each batch starts its own commit interval.
             localSink = new ReadingSink() {
                 @Override
@@ -303,7 +304,11 @@ class ReadingForwardingTest {
                 }
             };
             sink = new OwnerRoutingSink(
-                    localSink, state.getRegistry(), log, readings.getOutbox(), OUTBOX_CAPACITY_BYTES);
+                    localSink,
+                    state.getRegistry(),
+                    log::appendEntry,
+                    readings.getOutbox()::getSizeBytes,
+                    OUTBOX_CAPACITY_BYTES);
         }
     }
 }

@@ -58,7 +58,7 @@ class ReadingsLogTest {
         // Device n is rated at n * 10 kW.
         var validator = new ReadingValidator(
                 GRID, ReadingSettings.DEFAULT, device -> device * 10_000, () -> toMillis(NOW_INTERVAL));
-        sink = new LogReadingSink(log, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+        sink = new LogReadingSink(log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
     }
 
     @AfterEach

@@ -55,9 +55,13 @@ final class ReadingsDriver {
         log = group.startReplica(process, stateMachine);
         var validator = new ReadingValidator(
                 grid, ReadingSettings.DEFAULT, registry::getRatedWatts, control::getRegionTimeMillis);
-        var localSink = new LogReadingSink(log, validator, process.getHost(), new SimpleMeterRegistry());
+        var localSink = new LogReadingSink(log::appendEntry, validator, process.getHost(), new SimpleMeterRegistry());
         sink = new OwnerRoutingSink(
-                localSink, registry, log, stateMachine.getOutbox(), /* outboxCapacityBytes= */ Long.MAX_VALUE);
+                localSink,
+                registry,
+                log::appendEntry,
+                stateMachine.getOutbox()::getSizeBytes,
+                /* outboxCapacityBytes= */ Long.MAX_VALUE);
         endpoint = new RpcEndpoint(process, new ForwardedReadingService(control, sink).bindService());
         process.repeatTask(() -> {
             localSink.startCommitInterval();

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 
 /** Size-tiered merging of the segments of one partition. */
 final class Compaction {
-    /** While a partition is being written, merging waits for this many segments, which limits rewriting. */
-    private static final int MIN_ACTIVE_SEGMENT_COUNT = 8;
+    /** While a partition is being written, merging waits for this many segments, which limits rewriting and outlasts a storm. */
+    private static final int MIN_ACTIVE_SEGMENT_COUNT = 32;
 
     private Compaction() {}
 

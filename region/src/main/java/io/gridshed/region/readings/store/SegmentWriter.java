@@ -20,6 +20,13 @@ import java.util.Arrays;
 /** Writes one {@link Segment}, and leaves out resent readings. Not thread-safe. */
 final class SegmentWriter implements Closeable {
     private static final int COMPRESSION_LEVEL = 1;
+
+    /** Building entropy tables would cost more than the rest of a small block's flush. A merge compresses it later. */
+    private static final int MIN_COMPRESSED_BLOCK_BYTES = 4096;
+
+    /** Copies nearly every byte as it is. */
+    private static final int SMALL_BLOCK_COMPRESSION_LEVEL = -1000;
+
     private static final int NO_VALUE = -1;
 
     private final Path path;
@@ -57,7 +64,7 @@ final class SegmentWriter implements Closeable {
     }
 
     static ZstdCompressCtx createCompressor() {
-        return new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setChecksum(true);
+        return new ZstdCompressCtx().setChecksum(true);
     }
 
     /** Adds a run. Runs must be sorted by device, and those of one device by log order. */
@@ -130,6 +137,8 @@ final class SegmentWriter implements Closeable {
         ByteWriter block = codec.getOutput();
         if (block.getLength() > 0) {
             frame = ByteArrays.grow(frame, (int) Zstd.compressBound(block.getLength()), 0);
+            compressor.setLevel(
+                    block.getLength() < MIN_COMPRESSED_BLOCK_BYTES ? SMALL_BLOCK_COMPRESSION_LEVEL : COMPRESSION_LEVEL);
             int length = compressor.compressByteArray(frame, 0, frame.length, block.getArray(), 0, block.getLength());
             try {
                 output.write(frame, 0, length);

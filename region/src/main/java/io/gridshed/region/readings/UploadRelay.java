@@ -1,0 +1,68 @@
+package io.gridshed.region.readings;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.readings.proto.RelayRequest;
+import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
+import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.LogOptions;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The readings of a non-voter. It holds no replica of the readings log, whose leader would have to send it every upload
+ * of the region, and commits its own uploads through a voter's {@link UploadRelayService}.
+ */
+public final class UploadRelay implements AutoCloseable {
+    /** Outlasts an election and a commit on a slow disk, because each further attempt appends the entry again. */
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
+
+    private static final Duration OUTBOX_REFRESH_PERIOD = Duration.ofSeconds(5);
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("readings-timer").daemon().factory());
+    private final SiteClient voters;
+    private final ReadingSink sink;
+    private volatile long outboxSizeBytes;
+
+    public UploadRelay(NodeContext context, ControlPlane control) {
+        voters = context.channels().getSiteClient(context.node().site());
+        sink = UploadPipeline.startPipeline(context, control, this::relayEntry, () -> outboxSizeBytes, timer)
+                .routingSink();
+        var _ = timer.scheduleWithFixedDelay(
+                this::refreshOutboxSize, 0, OUTBOX_REFRESH_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    public ReadingSink getSink() {
+        return sink;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    /** A full outbox can defer all of this node's uploads, and then no reply to one would tell that it has drained. */
+    private void refreshOutboxSize() {
+        if (outboxSizeBytes > 0) {
+            var _ = relayEntry(new byte[0]);
+        }
+    }
+
+    private CompletableFuture<?> relayEntry(byte[] entry) {
+        var request = RelayRequest.newBuilder()
+                .setEntry(UnsafeByteOperations.unsafeWrap(entry))
+                .build();
+        return voters.callSiteAsync(
+                        LogOptions.Tuning.BULK.appendTimeout(),
+                        HEDGE_DELAY,
+                        channel ->
+                                UploadRelayServiceGrpc.newBlockingStub(channel).relayEntry(request))
+                .thenAccept(reply -> outboxSizeBytes = reply.getOutboxSizeBytes());
+    }
+}

@@ -1,0 +1,36 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.api.readings.proto.RelayReply;
+import io.gridshed.api.readings.proto.RelayRequest;
+import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
+import io.gridshed.api.rpc.RpcResponses;
+import io.gridshed.core.readings.ReadingOutbox;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.stub.StreamObserver;
+
+/** Commits the entries of a non-voter's {@link UploadRelay}. Calls block; they run on virtual threads. */
+final class UploadRelayService extends UploadRelayServiceGrpc.UploadRelayServiceImplBase {
+    private final ReplicatedLog log;
+    private final ReadingOutbox outbox;
+
+    UploadRelayService(ReplicatedLog log, ReadingOutbox outbox) {
+        this.log = log;
+        this.outbox = outbox;
+    }
+
+    @Override
+    public void relayEntry(RelayRequest request, StreamObserver<RelayReply> observer) {
+        RpcResponses.sendResponse(observer, () -> {
+            if (!log.getStatus().isReady()) {
+                throw new LogUnavailableException("This node has not caught up with the readings log");
+            }
+            if (!request.getEntry().isEmpty()) {
+                log.appendEntry(request.getEntry().toByteArray()).join();
+            }
+            return RelayReply.newBuilder()
+                    .setOutboxSizeBytes(outbox.getSizeBytes())
+                    .build();
+        });
+    }
+}
