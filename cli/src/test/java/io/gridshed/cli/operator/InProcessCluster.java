@@ -76,10 +76,7 @@ public final class InProcessCluster implements Closeable {
         nodes.put(site, closer);
         NodeContext context = NodeContext.openContext(directory, site + "-1");
         closer.register(context::close);
-        closer.register(
-                context.node().isCenter()
-                        ? CenterNode.startNode(context)::close
-                        : RegionNode.startNode(context)::close);
+        closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
     }
 
     void stopSite(String site) throws IOException {
