@@ -1,0 +1,62 @@
+# Design review
+
+A model that had written none of the code followed one cancel (center, region, gateway, device) and one reading
+(agent, gateway, log, store, results), and then read the other modules. It did not cover the console's JavaScript,
+the scenario runner or most of the deterministic simulation. A search for unused methods used the compiler's symbol tables.
+
+## Wrong answers
+
+| Defect | Fix |
+|---|---|
+| The center acknowledged an opt-out from an event that does not exist. A typing error protected nobody. | It is refused. |
+| A local exemption was `pending` because its devices had just left the region. Its repetition answered `acknowledged`. | The audit record keeps the skipped devices. |
+| A second cancel moved `hard_end` later, and could turn `cancelled` into `ended`. A region's API ignored a cancel in `hard_end`. | The first cancel counts, at both sites. |
+| An import composed accents in names, but a request did not. The bytes of the imported file named no home or feeder. | Both use one function. |
+| An export reported the count of versions as `newest_version`. The numbers have a gap after a restore. | It reports the number. |
+
+No loss of acknowledged data was found.
+
+## Checks that could not fail
+
+- The P7 checker skipped moved devices, so it passed when their readings stayed in the wrong region. It now requires them in
+  the former region. On `scenarios/moved-while-offline.yaml` it reports no violation, and 268 with forwarding disabled.
+- The P8 checker had seen only constructed histories. It now also runs on a recorded one, intact and altered.
+- `demo` had no test. It now runs with one node per site and a shortened timeline.
+- The tests of key rotation appended a log entry, `SetKeyGenerations`, that no server sent. The entry is gone, and the
+  tests take the servers' path.
+
+## Logic that existed more than once
+
+| Copies | Now |
+|---|---|
+| Start, HTTP routes and close of `CenterNode` and `RegionNode` | `RunningNode` |
+| Upload of a file with progress lines, at both ends | `UploadReport`, `OperatorClient.sendUpload` |
+| The lowercase name of an enum constant | `EnumNames`. The `protocol` module keeps its own, since it depends on no other. |
+| Three fakes of `ControlPlane` in the region's tests | `FakeControlPlane` |
+| Paging, `readRecords`, temporary files, truncation of a quoted value | One function each |
+
+Three classes were named `OperatorRequest`; two are now `RepeatableRequest` and `RequestAttempts`. About 90 one-word methods
+got a noun. `close`, record accessors, `ofX` factories and overrides of library methods keep their conventional names.
+
+## Time of the suite
+
+| Change | Result |
+|---|---|
+| Spin models in parallel | 13 s on 9 cores, against 53 s on 8. One run each. |
+| `-XX:+UseParallelGC` for Maven | The lint build without tests on 2 cores: 117 and 125 s, against 178 and 152 s. The machine was shared, and each build stopped in its last module. |
+| Also `-XX:TieredStopAtLevel=1` | 135 s in one run. Rejected. |
+| Simulation seeds in parallel | Rejected without a trial: a seed is reproducible only if runs share no static state. |
+
+The test of `demo` adds about 30 s.
+
+## Left as it is
+
+- The tests of `cli` keep their own simulated region. Sharing the fake needs a test jar, which breaks a build with
+  `-Dmaven.test.skip`.
+- The center and a region each define the event routes. Their answers differ in meaning: all regions, or one.
+- Regions accept per-type actions and a change of scope in an `EventSpec`, which the center never sends.
+- `ControlPlane` offers writes to callers that only read. A read-only interface would be narrower.
+- A correction of readings goes to a second node when the first is slow. It is applied once, but can be audited twice.
+- `program set` reads, modifies and writes in the client, so one of two concurrent changes can be lost.
+- The P7 checker skips control devices, and devices that served several events. The P8 checker cannot follow the hash
+  chain across the gap of a restore, and no injected server bug exercises it.
