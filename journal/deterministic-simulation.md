@@ -69,3 +69,10 @@ therefore among the rarer cases.
 The injected bugs share one rewritten copy of the product, with a switch in test code, so that the JIT compiles it once. Their
 tests search from seed 1 instead of naming a seed: the first seed that catches the missing restart rule was 15, 36 and 64 on three
 builds of one afternoon.
+
+## An exemption that stayed pending
+
+After the speed work, 1 seed of 10,000 did not converge. A region checked an exemption's devices, a move committed, and then
+the exemption did. The region answered `pending`, relying on the center to extend the exemption to the device's new region. It
+never learns when that has happened, so every replay was `pending` too, with no pending region. The state machine now rejects such
+an entry whole, with the status 404 that the same request gets a moment later, and the operator sends it to the device's new region.

@@ -5,8 +5,11 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Rejection;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Applies an action from the region's own operator API, and appends it to the audit log in the same entry. */
@@ -19,32 +22,36 @@ final class LocalActionApplier {
         this.context = context;
     }
 
-    /** A repeated action changes nothing, and names the same events and skipped devices as the first. */
+    /**
+     * A repeated action changes nothing, and names the same events as the first. A restriction of a device that has left
+     * is rejected whole, because this region could never acknowledge it.
+     */
     ControlResult applyAction(LocalAction action) {
-        LocalAuditRecord record =
-                data.auditLog.findRecord(action.getRequestId()).orElseGet(() -> applyNewAction(action));
+        Optional<LocalAuditRecord> earlier = data.auditLog.findRecord(action.getRequestId());
+        List<String> unownedIds = new ArrayList<>();
+        data.findOwnedDevices(action.getAddRestriction().getDeviceIdsList(), unownedIds::add);
+        if (earlier.isEmpty() && !unownedIds.isEmpty()) {
+            return context.createRejection(
+                    Rejection.REJECTION_UNKNOWN_DEVICE, "The region has no device_id=" + unownedIds.getFirst());
+        }
+        LocalAuditRecord record = earlier.orElseGet(() -> applyNewAction(action));
         return context.createResult()
                 .addAllCancelledEventIds(record.getAction().getCancel().getEventIdsList())
-                .addAllSkippedDeviceIds(record.getSkippedDeviceIdsList())
                 .build();
     }
 
     private LocalAuditRecord applyNewAction(LocalAction action) {
-        List<String> skippedDeviceIds = List.of();
         LocalAction.Builder recorded = action.toBuilder();
         switch (action.getActionCase()) {
             case CANCEL -> recorded.setCancel(cancelEvents(action.getCancel()));
-            case ADD_RESTRICTION ->
-                skippedDeviceIds = new RestrictionApplier(data, context)
-                        .addRestriction(action.getAddRestriction())
-                        .getSkippedDeviceIdsList();
+            case ADD_RESTRICTION -> new RestrictionApplier(data, context).addRestriction(action.getAddRestriction());
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         action.getRemoveRestrictions().getRestrictionIdsList());
             case RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
-        return data.auditLog.appendAction(recorded.build(), skippedDeviceIds, context.timeMillis());
+        return data.auditLog.appendAction(recorded.build(), context.timeMillis());
     }
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.SnapshotPart;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -35,12 +34,11 @@ final class LocalAuditLog {
         return Optional.ofNullable(recordsByRequestId.get(requestId));
     }
 
-    LocalAuditRecord appendAction(LocalAction action, List<String> skippedDeviceIds, long timeMillis) {
+    LocalAuditRecord appendAction(LocalAction action, long timeMillis) {
         LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
                 .setSequence(getLastSequence() + 1)
                 .setTimeMillis(timeMillis)
                 .setAction(action)
-                .addAllSkippedDeviceIds(skippedDeviceIds)
                 .setPreviousHash(
                         records.isEmpty()
                                 ? ByteString.EMPTY

@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.RestrictionKind;
 import java.util.List;
@@ -125,14 +126,15 @@ class RestrictionTest {
     }
 
     @Test
-    void reportsSkippedDevicesAgainWhenLocalExemptionIsRepeated() {
+    void rejectsALocalExemptionThatNamesAnUnownedDevice() {
         LocalAction.Builder action =
                 LocalAction.newBuilder().setRequestId("r1").setAddRestriction(createExemption("x", "d1", "unowned"));
-        region.applyEntry(entry -> entry.setLocalAction(action));
 
-        ControlResult repeated = region.applyEntry(entry -> entry.setLocalAction(action));
+        ControlResult result = region.applyEntry(entry -> entry.setLocalAction(action));
 
-        assertThat(repeated.getSkippedDeviceIdsList()).containsExactly("unowned");
+        assertThat(result.getRejection()).isEqualTo(Rejection.REJECTION_UNKNOWN_DEVICE);
+        assertThat(region.state.findRestrictedDevices("x")).isEmpty();
+        assertThat(region.state.findAuditRecord("r1")).isEmpty();
     }
 
     private void removeRestriction(String restrictionId) {

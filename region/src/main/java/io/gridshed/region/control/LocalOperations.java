@@ -80,19 +80,7 @@ public final class LocalOperations {
             checkExemption(request);
         }
         Restriction restriction = RegionViews.createRestriction(region, action.getRequestId(), request);
-        ControlResult result = commitAction(action.setAddRestriction(restriction));
-        if (result.getSkippedDeviceIdsCount() > 0) {
-            // The devices moved after the check. The center extends the exemption to them when it merges the action.
-            return new OperationResponse(
-                    Outcome.PENDING,
-                    action.getRequestId(),
-                    result.getSkippedDeviceIdsCount() + " of the devices have left region=" + region,
-                    null,
-                    restriction.getRestrictionId(),
-                    List.of(region),
-                    List.of(),
-                    List.of());
-        }
+        commitAction(action.setAddRestriction(restriction));
         return createResponse(action, null, null, restriction.getRestrictionId());
     }
 
@@ -236,6 +224,9 @@ public final class LocalOperations {
 
     private ControlResult commitAction(LocalAction.Builder action) {
         ControlResult result = control.applyLocalAction(action.build()).join();
+        if (result.getRejection() == Rejection.REJECTION_UNKNOWN_DEVICE) {
+            throw ProblemType.NOT_FOUND.createException(result.getDetail());
+        }
         if (result.getRejection() != Rejection.REJECTION_NONE) {
             throw new InvalidInputException(result.getDetail());
         }
