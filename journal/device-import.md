@@ -54,6 +54,22 @@ These changes came after the measurement, and their gains have not been measured
 Not tried yet: hash bits in the slots of `DeviceIdTable`, which would spare most misses in the check, at the center and in
 the regions; and tokenizing on one thread while another checks.
 
+## The check, on two threads
+
+`gridshed device import` of a 5M-device file of 257 MB, from the command to its exit, with 15 processes on one 8-core virtual
+machine. One run each.
+
+| | Upload and check | Commit and delivery | Total |
+|---|---|---|---|
+| Before | 32 s | 35 s | 67 s |
+| Batches serialized on a second thread; C2 for the string, hash and CSV code | 22 s | 35 s | 57 s |
+
+The two changes went in together. Local nodes use C2 only for listed packages, and the check spent most of its time outside them.
+Parsing each distinct number once came later; it had been 14% of the checking thread.
+
+The second phase is bound by this machine's CPU: six nodes apply each device, and their snapshots and collections take as much
+again. The center's apply thread needs 2.3 µs per device, so more cores could bring the phase to about 12 s.
+
 ## Files as people save them
 
 64 generated variants of a small device file were checked with a dry run. 32 gave the same result. 18 were refused; the

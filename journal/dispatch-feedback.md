@@ -96,6 +96,36 @@ as lost after 15 s and selected a replacement, which joined the same queue. A de
 so it now counts as in flight for up to 5 minutes. In the closed loop, a stall of 100 s overshot by 45% before, and is within 10%
 now. A device that is silent for a minute still counts as lost: nothing distinguishes it from one in an outage.
 
+## Overshoot when devices return
+
+In the storm at 5M devices, rounds added 149,000 devices and the shed ended 10% above the target. We first blamed commands that
+were still queued. But half of a region had disconnected 40 s before the event, recently enough to be selected. The controller
+rightly gave those commands up and replaced them, and left them assigned, so each took effect when its device returned.
+
+The round that replaces a command now releases its device. With half of 8,000 devices away for the first 100 s of an event, the
+closed loop's 10 s means after their return were between -13% and +15% of the target; they are now within 0.8%. The lost commands
+are also kept out of the drift.
+
+"Still reports" depended on the presence timeout, which a longer keepalive would raise to minutes. A late command now counts as in
+flight if its device has reported since. The others do too while such devices are a twentieth of all late ones, which is what a
+stalled gateway looks like. A device whose confirmation alone was lost is released before its minimum on time; we accept that.
+
+We expected slow reports to need a new estimator, and they did not. `steady` fleet, 20,000 devices, 3 seeds, p95 of the minutes'
+errors, with the report intervals changed in `LoopRegion` for this comparison only:
+
+| Reports every | No disturbance | A quarter opt out | A third go offline |
+|---|---|---|---|
+| 25 s | 0.5% | 0.6% | 0.6% |
+| 15-90 s, presence timeout 200 s | 0.4% | 0.6% | 0.9% |
+| 25-175 s, presence timeout 200 s | 0.4% | 0.8% | 1.8% |
+
+## Shed with no device assigned
+
+A restore drill once showed 0.55 MW measured and no device assigned. We could not repeat that run. The drill exempted most of a
+region, and a status combines present counts with the last round's measurement, so for up to 10 s it would have shown exactly
+this. The measurement is now withheld when over half of the devices have left since its round. From the next round on, the
+released devices' rebound is measured, and is negative; the closed loop confirms it within 5%.
+
 ## Preview
 
 The first version learned a response curve from the devices still curtailed, by their age. It overstated hour 3 by 35-43%

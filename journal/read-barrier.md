@@ -39,6 +39,12 @@ one long-lived gRPC call per peer, and a round needs fewer timers. In one later 
 and 1.7 ms on the leader and 1.5, 1.6 and 1.3 ms on a follower, against the table above. The runs did not alternate and
 the machine's load differed, so the gain is probable, not established.
 
+## Asking a bare majority
+
+A round used to ask every voter. It now asks those that formed the previous majority, and the others after 20 ms or in every 16th
+round. That halves the messages of three voters, and costs 20 ms once when a preferred voter fails. [control-path.md](control-path.md)
+has the CPU figures.
+
 ## Details that the idea needs
 
 - Only voters that have caught up since their start count. A rolled-back voter would report too short a log.

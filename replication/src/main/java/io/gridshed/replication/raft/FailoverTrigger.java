@@ -124,7 +124,7 @@ final class FailoverTrigger {
 
     /** Ratis refuses the request if {@code silentLeader} has been replaced meanwhile. */
     private void startElection(LogPeer silentLeader) {
-        LOG.debug("stage=electing log={} silent_leader={}", options.groupName(), silentLeader.nodeId());
+        LOG.info("stage=electing log={} silent_leader={}", options.groupName(), silentLeader.nodeId());
         try {
             server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(createHeader(silentLeader.nodeId(), options.nodeId()))

@@ -1,0 +1,27 @@
+package io.gridshed.api.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.api.region.proto.RoundStatus;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.proto.EventPhase;
+import org.junit.jupiter.api.Test;
+
+class RegionViewsTest {
+    @Test
+    void withholdsMeasurementOnceMostDevicesHaveLeftSinceItsRound() {
+        var status = io.gridshed.api.region.proto.RegionEventStatus.newBuilder()
+                .setPhase(EventPhase.EVENT_PHASE_RUNNING)
+                .setLastRound(RoundStatus.newBuilder()
+                        .setAssignedCount(1000)
+                        .setMeasurement(RoundMeasurement.newBuilder().setShedWatts(550_000)));
+
+        assertThat(RegionViews.describeEvent(
+                                "north", status.setAssignedCount(900).build())
+                        .measuredMw())
+                .isEqualTo(0.55);
+        assertThat(RegionViews.describeEvent("north", status.setAssignedCount(0).build())
+                        .measuredMw())
+                .isNull();
+    }
+}
