@@ -13,11 +13,13 @@ import io.gridshed.protocol.message.ReadingChunk;
  * @param keepaliveMillis the interval between syncs of a session; it must be below the router's idle timeout
  * @param maxKeepaliveMillis if above {@code keepaliveMillis}, the device probes its router and lengthens the interval up
  *     to this value, which needs two sessions. That cuts idle traffic by up to the ratio of the two. It is off by
- *     default because syncs also carry the live power measurement, which ages with the interval. Turn it on where idle
- *     cost matters more than control accuracy; see journal/device-sessions.md.
+ *     default because a standby cannot be reached during a probe that fails, and the live power measurement ages
+ *     with the interval. Turn it on where idle cost matters more; see journal/device-sessions.md.
+ * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
+ *     datagrams, and a device notices a failed node that many intervals later.
  */
-public record AgentSettings(int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis) {
-    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 25_000);
+public record AgentSettings(int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {
+    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 25_000, 3);
 
     public AgentSettings {
         checkRange("readingIntervalSeconds", readingIntervalSeconds, 1, ReadingChunk.MAX_INTERVAL_SECONDS);
@@ -25,18 +27,23 @@ public record AgentSettings(int readingIntervalSeconds, int sessionCount, int ke
         // A longer interval could miss two lease renewals in a row.
         checkRange("keepaliveMillis", keepaliveMillis, 100, 180_000);
         checkRange("maxKeepaliveMillis", maxKeepaliveMillis, keepaliveMillis, 180_000);
+        checkRange("heartbeatCount", heartbeatCount, 0, 7);
     }
 
     public AgentSettings withReadingIntervalSeconds(int seconds) {
-        return new AgentSettings(seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis);
+        return new AgentSettings(seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount);
     }
 
     public AgentSettings withSessionCount(int count) {
-        return new AgentSettings(readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis);
+        return new AgentSettings(readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis, heartbeatCount);
     }
 
     /** Equal values give a fixed keepalive interval. */
     public AgentSettings withKeepaliveMillis(int initialMillis, int maxMillis) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, initialMillis, maxMillis);
+        return new AgentSettings(readingIntervalSeconds, sessionCount, initialMillis, maxMillis, heartbeatCount);
+    }
+
+    public AgentSettings withHeartbeatCount(int count) {
+        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, count);
     }
 }

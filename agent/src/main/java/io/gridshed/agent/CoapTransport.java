@@ -168,6 +168,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             links.resetSession(link, nowMillis);
         }
         DeviceSession session = link.session;
+        if (session != null && canSendHeartbeat(link)) {
+            sendHeartbeat(link, session, nowMillis);
+            return;
+        }
         if (session == null) {
             nextHelloNumber = (nextHelloNumber + 1) % DeviceEndpoint.MAX_HELLO_NUMBER;
             DeviceEndpoint.writeHello(
@@ -177,13 +181,42 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             boolean isPrimary = links.isPrimary(link);
             link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
             var request =
-                    core.createSyncRequest(isPrimary, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+                    core.createSyncRequest(isPrimary, false, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
             link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
         }
         long minTimeoutMillis = link.isKeepaliveScheduled ? runtime.addJitter(getKeepaliveTimeoutMillis()) : 0;
+        if (link.isKeepaliveScheduled) {
+            link.remainingHeartbeatCount = runtime.settings.heartbeatCount();
+        }
         link.isKeepaliveScheduled = false;
         link.deadlineMillis = nowMillis + Math.max(minTimeoutMillis, computeBackoffMillis(link));
         sendOutput(link, session == null ? MessageKind.HELLO : MessageKind.SYNC);
+    }
+
+    /** A curtailed device needs proof that it is current, and a backlog needs credit. Only a primary's reply has them. */
+    private boolean canSendHeartbeat(NodeLink link) {
+        // A single session must notice the failure of its node at the next keepalive.
+        if (!link.isKeepaliveScheduled || link.remainingHeartbeatCount == 0 || link.probeDelayMillis > 0 || links.getCount() == 1) {
+            return false;
+        }
+        return links.isPrimary(link)
+                ? !core.shadow.holdsCurtailment() && !core.uploader.hasBacklog()
+                : keepalives.getProbeDelayMillis() == 0;
+    }
+
+    /** An upload refreshes the router's mapping too, so it replaces a heartbeat. The standby reports the status. */
+    private void sendHeartbeat(NodeLink link, DeviceSession session, long nowMillis) {
+        boolean isPrimary = links.isPrimary(link);
+        link.remainingHeartbeatCount--;
+        link.deadlineMillis = keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis);
+        boolean hasUploaded = isPrimary && core.uploader.startCurrentUpload(nowMillis, this);
+        link.wasKeepaliveSkipped = hasUploaded && !link.wasKeepaliveSkipped;
+        if (!link.wasKeepaliveSkipped) {
+            AgentRuntime runtime = core.runtime;
+            var request = core.createSyncRequest(isPrimary, true, roundTrip.getSmoothedMillis(), 0, nowMillis);
+            link.recordHeartbeat(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
+            sendOutput(link, MessageKind.SYNC);
+        }
     }
 
     /** Nodes answer keepalives last during a burst of commands, and early retransmissions would prolong the burst. */
@@ -244,6 +277,13 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (!session.isEstablished()) {
             recordFailure(link, nowMillis);
             link.scheduleExchange(nowMillis + computeBackoffMillis(link));
+            return;
+        }
+        // The other nodes may have restarted too, and a heartbeat would find that out only at its next turn.
+        for (int index = 0; index < links.getCount(); index++) {
+            if (links.getLink(index).isKeepaliveScheduled) {
+                links.getLink(index).scheduleExchange(nowMillis);
+            }
         }
     }
 

@@ -64,10 +64,11 @@ final class DeviceCore {
                 platform.readPowerWatts(nowMillis));
     }
 
-    SyncRequest createSyncRequest(boolean isPrimary, int roundTripMillis, int probeDelayMillis, long nowMillis) {
+    SyncRequest createSyncRequest(boolean isPrimary, boolean isHeartbeat, int roundTripMillis, int probeDelayMillis, long nowMillis) {
         return new SyncRequest(
                 readStatus(nowMillis),
                 isPrimary,
+                isHeartbeat,
                 roundTripMillis,
                 platform.getBufferedReadingCount(),
                 nodeList.getVersion(),

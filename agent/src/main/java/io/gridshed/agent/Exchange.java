@@ -19,8 +19,16 @@ class Exchange {
     private long lastSentMillis;
     private long previousSentMillis;
 
+    private boolean isReplyOptional;
+
     boolean isAwaitingReply() {
-        return lastNumber != NO_ATTEMPT;
+        return lastNumber != NO_ATTEMPT && !isReplyOptional;
+    }
+
+    /** Records a request that has no timeout. A reply to it is accepted until the next but one request. */
+    void recordHeartbeat(int number, long nowMillis) {
+        recordAttempt(number, nowMillis);
+        isReplyOptional = true;
     }
 
     /** {@code number} is not negative. */
@@ -29,6 +37,7 @@ class Exchange {
         previousSentMillis = lastSentMillis;
         lastNumber = number;
         lastSentMillis = nowMillis;
+        isReplyOptional = false;
     }
 
     /** Returns when the outstanding attempt with this number was sent, or {@link DeviceAgent#NOT_OUTSTANDING}. */

@@ -19,8 +19,15 @@ final class NodeLink extends Exchange {
     /** Whether the scheduled attempt is a routine keepalive, for whose reply nothing waits. */
     boolean isKeepaliveScheduled;
 
-    NodeLink(NodeAddress node) {
+    /** The keepalives that may still be heartbeats before one must be answered. */
+    int remainingHeartbeatCount;
+
+    /** Whether an upload took the place of the last keepalive. */
+    boolean wasKeepaliveSkipped;
+
+    NodeLink(NodeAddress node, int remainingHeartbeatCount) {
         this.node = node;
+        this.remainingHeartbeatCount = remainingHeartbeatCount;
     }
 
     /** Returns whether the last exchange succeeded, so that the link can take over as the primary. */

@@ -153,7 +153,7 @@ final class NodeLinks {
             if (node == null) {
                 break;
             }
-            var link = new NodeLink(node);
+            var link = new NodeLink(node, core.runtime.random.nextInt(core.runtime.settings.heartbeatCount() + 1));
             resetSession(link, startMillis);
             links = Arrays.copyOf(links, links.length + 1);
             links[links.length - 1] = link;

@@ -7,8 +7,8 @@ import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 
 /**
- * Drains the reading buffer over any transport, one chunk at a time. A sync reply starts the uploads, so they are as
- * evenly spread over the fleet as keepalives are.
+ * Drains the reading buffer over any transport, one chunk at a time. A sync reply or a heartbeat starts the uploads, so
+ * they are as evenly spread over the fleet as keepalives are.
  */
 final class ReadingUploader {
 
@@ -57,6 +57,20 @@ final class ReadingUploader {
         }
     }
 
+    /** Starts uploading current readings, which need no credit. Returns whether there is a new upload. */
+    boolean startCurrentUpload(long nowMillis, Transport transport) {
+        if (hasPendingUpload() || hasBacklog() || buffer.getBufferedReadingCount() == 0) {
+            return false;
+        }
+        deadlineMillis = nowMillis;
+        advanceTime(nowMillis, transport);
+        return true;
+    }
+
+    boolean hasBacklog() {
+        return buffer.getBufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
+    }
+
     void receiveReply(UploadReply reply, long nowMillis) {
         if (!hasPendingUpload() || reply.firstIntervalStartMillis() != pendingStartMillis) {
             return;
@@ -87,7 +101,7 @@ final class ReadingUploader {
             return;
         }
         int bufferedCount = buffer.getBufferedReadingCount();
-        boolean isBacklog = bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT;
+        boolean isBacklog = hasBacklog();
         isDraining = isBacklog || (isDraining && bufferedCount > 0);
         if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
             suspendUploads();

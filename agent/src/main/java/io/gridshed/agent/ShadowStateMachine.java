@@ -50,6 +50,11 @@ final class ShadowStateMachine {
         return isCurtailing;
     }
 
+    /** Returns whether a curtailment is running or waits for its start. */
+    boolean holdsCurtailment() {
+        return heldCurtailment != null;
+    }
+
     void synchronizeClock(long regionTimeMillis, long requestSentMillis, long nowMillis) {
         clock.synchronize(regionTimeMillis, requestSentMillis, nowMillis);
     }

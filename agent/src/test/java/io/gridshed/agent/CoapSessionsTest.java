@@ -30,6 +30,39 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @Test
+    void staysReachableWithOneReplyInFourKeepalives() {
+        home.routerTimeoutMillis = 30_000;
+        connectHome();
+        network.runFor(100_000);
+        int syncCount = home.completedSyncCount;
+        network.runFor(1_000_000);
+        assertThat(home.completedSyncCount - syncCount).isEqualTo(10);
+
+        region.setCurtailment();
+        pushFromPrimary();
+        assertThat(hasConfirmedDesired()).isTrue();
+        network.runFor(25_000);
+        syncCount = home.completedSyncCount;
+        network.runFor(100_000);
+        assertThat(home.completedSyncCount - syncCount).as("replies while curtailed").isEqualTo(4);
+    }
+
+    @Test
+    void staysReachableWhileHeartbeatsGoToAFailedPrimaryAndThenReplacesIt() {
+        home.routerTimeoutMillis = 30_000;
+        connectHome();
+        region.getNode(0).isUp = false;
+        for (int step = 0; step < 23; step++) {
+            network.runFor(5000);
+            region.desired = DesiredState.createIdle(new SequenceNumber(1, 100 + step));
+            region.getNode(1).pushDesired();
+            assertThat(network.runUntil(this::hasConfirmedDesired, 1000)).isLessThanOrEqualTo(80);
+        }
+        assertThat(region.getNode(1).isPrimary).isTrue();
+        assertThat(region.getNode(2).createPush()).isNotNull();
+    }
+
+    @Test
     void takesPushFromStandbyWhilePrimaryIsDown() {
         connectHome();
         network.runFor(100_000);
@@ -80,6 +113,7 @@ class CoapSessionsTest extends AgentTestBase {
 
     @Test
     void retransmitsKeepaliveOnlyAfterSeconds() {
+        createWorld(1, SETTINGS.withHeartbeatCount(0));
         connectHome();
         network.runFor(30_000);
         TestNode primary = region.getNode(0);
@@ -114,6 +148,7 @@ class CoapSessionsTest extends AgentTestBase {
 
     @Test
     void replacesFailedNodeAndReturnsToItAfterItsRestart() {
+        createWorld(1, SETTINGS.withHeartbeatCount(0));
         connectHome();
         region.getNode(0).isUp = false;
         network.runFor(40_000);
@@ -157,6 +192,7 @@ class CoapSessionsTest extends AgentTestBase {
 
     @Test
     void adaptsItsTimeoutToASlowLink() {
+        createWorld(1, SETTINGS.withHeartbeatCount(0));
         network.minDelayMillis = 700;
         network.maxDelayMillis = 700;
         home.bootDevice();
@@ -212,7 +248,7 @@ class CoapSessionsTest extends AgentTestBase {
     @ParameterizedTest
     @CsvSource({"30000, 25000", "70000, 50000", "180000, 100000"})
     void lengthensKeepaliveAsFarAsTheRouterAllows(int routerTimeoutMillis, int expectedIntervalMillis) {
-        createWorld(1, SETTINGS.withKeepaliveMillis(25_000, 100_000));
+        createWorld(1, SETTINGS.withKeepaliveMillis(25_000, 100_000).withHeartbeatCount(0));
         home.routerTimeoutMillis = routerTimeoutMillis;
         connectHome();
         network.runFor(1_000_000);

@@ -90,8 +90,11 @@ final class TestNode {
         boolean isBacklogPort = kind.selectUdpPort(address) == address.backlogPort();
         switch (isBacklogPort ? backlog.verifyDatagram(header) : endpoint.verifyDatagram(header, 0)) {
             case FromDevice.Sync sync -> {
-                endpoint.writeSyncReply(sync.handle(), 0, answerSync(sync.request()), output);
-                sendOutput();
+                SyncReply reply = answerSync(sync.request());
+                if (!sync.request().isHeartbeat() || hasNews(reply, sync.request())) {
+                    endpoint.writeSyncReply(sync.handle(), 0, reply, output);
+                    sendOutput();
+                }
             }
             case FromDevice.Upload upload -> {
                 endpoint.writeUploadReply(upload.handle(), 0, region.storeChunk(upload.chunk()), output);
@@ -129,6 +132,13 @@ final class TestNode {
             case Uplink.PushResponse response ->
                 region.lastStatus = response.confirmation().status();
         }
+    }
+
+    private static boolean hasNews(SyncReply reply, SyncRequest request) {
+        return reply instanceof SyncReply.Current current
+                ? current.nodeList() != null
+                        || !current.command().state().sequenceNumber().equals(request.status().appliedSequenceNumber())
+                : !(reply instanceof SyncReply.KeepaliveAck);
     }
 
     private SyncReply answerSync(SyncRequest request) {

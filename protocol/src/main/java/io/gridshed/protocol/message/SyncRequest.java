@@ -5,6 +5,7 @@ package io.gridshed.protocol.message;
  *
  * @param isPrimary whether the receiving node is the device's primary, which pushes at once, or a standby, which pushes
  *     after a delay and may answer with {@link SyncReply.KeepaliveAck}
+ * @param isHeartbeat whether the device expects no reply. The node still replies if the device is out of date.
  * @param roundTripMillis the device's smoothed round-trip time, for the node's retransmission timeout; 0 if unknown
  * @param bufferedReadingCount the number of unacknowledged readings
  * @param nodeListVersion {@link NodeList#getVersion()} of the list that the device holds
@@ -14,6 +15,7 @@ package io.gridshed.protocol.message;
 public record SyncRequest(
         DeviceStatus status,
         boolean isPrimary,
+        boolean isHeartbeat,
         int roundTripMillis,
         int bufferedReadingCount,
         int nodeListVersion,

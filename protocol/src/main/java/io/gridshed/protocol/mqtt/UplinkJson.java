@@ -53,7 +53,7 @@ final class UplinkJson {
                 json.getInt("request_id", 0),
                 new SyncRequest(
                         decodeStatus(json),
-                        true,
+                        true, false,
                         json.getInt("round_trip_ms", 0),
                         json.getInt("buffered_reading_count", 0),
                         (int) json.getLong("node_list_version", 0),

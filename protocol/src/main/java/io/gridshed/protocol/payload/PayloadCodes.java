@@ -22,6 +22,7 @@ final class PayloadCodes {
     static final int CURTAILING_FLAG = 1;
     static final int OPTED_OUT_FLAG = 2;
     static final int PRIMARY_FLAG = 1;
+    static final int HEARTBEAT_FLAG = 2;
 
     private PayloadCodes() {}
 }

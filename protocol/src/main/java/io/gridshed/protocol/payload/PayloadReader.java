@@ -53,9 +53,12 @@ public final class PayloadReader {
     }
 
     public static SyncRequest readSyncRequest(ByteReader input) {
+        DeviceStatus status = readDeviceStatus(input);
+        int flags = input.readByte();
         return new SyncRequest(
-                readDeviceStatus(input),
-                (input.readByte() & PayloadCodes.PRIMARY_FLAG) != 0,
+                status,
+                (flags & PayloadCodes.PRIMARY_FLAG) != 0,
+                (flags & PayloadCodes.HEARTBEAT_FLAG) != 0,
                 readDelay(input, "roundTripMillis"),
                 readInt(input, "bufferedReadingCount"),
                 (int) input.readBigEndian(Integer.BYTES),

@@ -26,7 +26,7 @@ class MqttBindingTest {
         SyncRequest request = random.drawSyncRequest();
         var primaryRequest = new SyncRequest(
                 request.status(),
-                true,
+                true, false,
                 request.roundTripMillis(),
                 request.bufferedReadingCount(),
                 request.nodeListVersion(),

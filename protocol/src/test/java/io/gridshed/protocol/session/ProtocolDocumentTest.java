@@ -44,7 +44,7 @@ class ProtocolDocumentTest {
     private static final SequenceNumber IDLE = new SequenceNumber(1, 4);
     private static final SequenceNumber CURTAILED = new SequenceNumber(1, 9);
     private static final SyncRequest REQUEST = new SyncRequest(
-            new DeviceStatus(IDLE, false, false, 0, 3_600_000, 60_000, 1500), true, 80, 2, NODES.getVersion(), 0);
+            new DeviceStatus(IDLE, false, false, 0, 3_600_000, 60_000, 1500), true, false, 80, 2, NODES.getVersion(), 0);
     private static final SyncReply REPLY = new SyncReply.Current(
             NOW_MILLIS, new Command(DesiredState.createIdle(IDLE), NOW_MILLIS + 10_000), UploadCredit.NONE, null);
     private static final Command COMMAND = new Command(

@@ -2,6 +2,7 @@ package io.gridshed.region.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.region.gateway.shard.GatewaySettings;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ControlTiming;
@@ -92,7 +93,7 @@ class PushTest {
         var cell = SimulatedCell.connectDevices(1, Map.of());
         cell.devices.getFirst().agent.notifyLinkDown(cell.clock.getElapsedMillis());
         cell.lossProbability = 1;
-        cell.runFor(70_000);
+        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
 
         cell.log.curtailAllDevices("E1");
         cell.runFor(30_000);

@@ -50,7 +50,9 @@ final class SyncResponder {
 
     void addRequest(int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long nowMillis) {
         if (isKeepalive(deviceIndex, request)) {
-            responder.sendReply(SyncReply.KEEPALIVE_ACK, core.getDefaultWriteDeadlineNanos());
+            if (!request.isHeartbeat()) {
+                responder.sendReply(SyncReply.KEEPALIVE_ACK, core.getDefaultWriteDeadlineNanos());
+            }
         } else if (pendingSyncs.size() >= MAX_PENDING_COUNT) {
             sendUnavailable(responder);
         } else {
@@ -90,11 +92,11 @@ final class SyncResponder {
     }
 
     /**
-     * Returns whether a standby has nothing to tell the device. A node without a recent barrier may be cut off, so it
-     * takes the long path, on which the device learns that it needs another standby.
+     * Returns whether the node has nothing to tell the sender of a heartbeat or of a standby's sync. A node without a
+     * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
      */
     private boolean isKeepalive(int deviceIndex, SyncRequest request) {
-        if (request.isPrimary()) {
+        if (request.isPrimary() && (!request.isHeartbeat() || request.nodeListVersion() != nodeList.getVersion())) {
             return false;
         }
         SequenceNumber applied = request.status().appliedSequenceNumber();
