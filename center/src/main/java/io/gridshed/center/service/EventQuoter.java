@@ -124,11 +124,16 @@ public final class EventQuoter {
                 .build();
     }
 
-    /** A start in the past becomes now, so that no result is computed for a time before the request. */
+    /**
+     * A start in the past becomes now, so that no result is computed for a time before the request. The duration counts
+     * from the requested start, so that a mistaken date is refused instead of dispatched at once.
+     */
     public EventRecord createDraft(EventRequest request, String requestId) {
         long startMillis = Math.max(replica.getEpochMillis(), RegionViews.toEpochMillis(request.start()));
         Instant end = request.end();
-        long endMillis = end == null ? startMillis + requireNonNull(request.durationS()) * 1000 : end.toEpochMilli();
+        long requestedStartMillis = request.start() == null ? startMillis : RegionViews.toEpochMillis(request.start());
+        long endMillis =
+                end == null ? requestedStartMillis + requireNonNull(request.durationS()) * 1000 : end.toEpochMilli();
         Long restoreWindowS = request.restoreWindowS();
         long defaultWindowMillis = Math.clamp(
                 (endMillis - startMillis) / 10,

@@ -40,7 +40,9 @@ final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = layout.createConfig();
-        if (scenarioFile != null) {
+        if (scenarioFile == null) {
+            layout.checkTimeZoneIsKnown();
+        } else {
             var overrides = new ScenarioFiles.Overrides(null, null, Map.of());
             config = ScenarioSettings.applySettings(
                     ScenarioFiles.readScenario(scenarioFile, overrides).scenario(), config);

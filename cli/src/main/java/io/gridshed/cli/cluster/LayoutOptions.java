@@ -1,16 +1,20 @@
 package io.gridshed.cli.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.Checks;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -36,8 +40,8 @@ final class LayoutOptions {
     @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
-            description = "The regions' IANA time zone (default: this machine's).")
-    private ZoneId timeZone = ZoneId.systemDefault();
+            description = "The regions' IANA time zone (default without --hosts: this machine's).")
+    private @Nullable ZoneId timeZone;
 
     @Option(
             names = "--center-nodes",
@@ -82,6 +86,12 @@ final class LayoutOptions {
             description = "With --hosts: add a node that only serves devices on each of these hosts.")
     private Map<String, String> nonVoterHostListByRegion = new LinkedHashMap<>();
 
+    /** Baselines match days and hours in the regions' zone, which this machine need not share with other hosts. */
+    void checkTimeZoneIsKnown() {
+        Checks.checkInput(
+                hostListBySite.isEmpty() || timeZone != null, "--hosts needs --time-zone, such as America/Chicago");
+    }
+
     ClusterConfig createConfig() throws IOException {
         List<String> regionNames = hostListBySite.isEmpty()
                 ? regions
@@ -89,7 +99,12 @@ final class LayoutOptions {
                         .filter(site -> !site.equals(ClusterConfig.CENTER))
                         .toList();
         var layout = new ClusterLayout(
-                regionNames, timeZone, centerNodeCount, votersPerRegion, nonVotersPerRegion, readingIntervalSeconds);
+                regionNames,
+                requireNonNullElse(timeZone, ZoneId.systemDefault()),
+                centerNodeCount,
+                votersPerRegion,
+                nonVotersPerRegion,
+                readingIntervalSeconds);
         try {
             if (!hostListBySite.isEmpty() || !nonVoterHostListByRegion.isEmpty()) {
                 Preconditions.checkArgument(

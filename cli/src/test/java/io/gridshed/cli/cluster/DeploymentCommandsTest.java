@@ -34,6 +34,8 @@ class DeploymentCommandsTest {
     void initializeCluster() {
         cluster = ClusterDirectory.locateCluster(directory.resolve("admin"));
         assertThat(runCli("cluster init --hosts center=a,b,c --hosts north=a,d,e"))
+                .isEqualTo(2);
+        assertThat(runCli("cluster init --time-zone UTC --hosts center=a,b,c --hosts north=a,d,e"))
                 .isZero();
     }
 

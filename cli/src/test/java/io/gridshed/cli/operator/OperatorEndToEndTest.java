@@ -297,6 +297,14 @@ class OperatorEndToEndTest {
     }
 
     @Test
+    void refusesAnEventOnAPastDate() {
+        var output = cluster.runCli("event create --target-mw 1 --start 2020-07-01T17:00Z --duration 3h --confirm");
+
+        assertThat(output.exitStatus()).isEqualTo(1);
+        assertThat(output.out()).contains("end=2020-07-01T20:00:00Z must be after");
+    }
+
+    @Test
     void setsAndListsProgramLimits() throws IOException {
         cluster.runForJson("program set summer --max-events-per-season 15 --max-event-duration 4h");
 
