@@ -18,7 +18,8 @@ import io.gridshed.protocol.message.ReadingChunk;
  * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
  *     datagrams, and a device notices a failed node that many intervals later.
  */
-public record AgentSettings(int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {
+public record AgentSettings(
+        int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {
     public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 25_000, 3);
 
     public AgentSettings {

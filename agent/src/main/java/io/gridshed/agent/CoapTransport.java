@@ -180,8 +180,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         } else {
             boolean isPrimary = links.isPrimary(link);
             link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
-            var request =
-                    core.createSyncRequest(isPrimary, false, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+            var request = core.createSyncRequest(
+                    isPrimary, false, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
             link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
         }
         long minTimeoutMillis = link.isKeepaliveScheduled ? runtime.addJitter(getKeepaliveTimeoutMillis()) : 0;
@@ -196,7 +196,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** A curtailed device needs proof that it is current, and a backlog needs credit. Only a primary's reply has them. */
     private boolean canSendHeartbeat(NodeLink link) {
         // A single session must notice the failure of its node at the next keepalive.
-        if (!link.isKeepaliveScheduled || link.remainingHeartbeatCount == 0 || link.probeDelayMillis > 0 || links.getCount() == 1) {
+        if (!link.isKeepaliveScheduled
+                || link.remainingHeartbeatCount == 0
+                || link.probeDelayMillis > 0
+                || links.getCount() == 1) {
             return false;
         }
         return links.isPrimary(link)
@@ -227,12 +230,17 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
     private long computeBackoffMillis(NodeLink link) {
         int exponent = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
-        if (isResuming) {
+        if (isCatchingUp()) {
             // Of a million returning devices, some lose eight exchanges in a row, and would be away for a minute.
             exponent /= 2;
         }
         long backoffMillis = (long) roundTrip.getTimeoutMillis() << Math.min(exponent, MAX_BACKOFF_EXPONENT);
         return core.runtime.addJitter(Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
+    }
+
+    /** Returns whether the device still lacks its state or has a backlog, after its link has come up. */
+    private boolean isCatchingUp() {
+        return isResuming || core.uploader.isDraining();
     }
 
     private void recordFailure(NodeLink link, long nowMillis) {
@@ -244,10 +252,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         }
     }
 
-    /** A device that is resuming has no evidence that its primary is alive, so one failure is enough. */
+    /** A device that is catching up has no evidence that its primary is alive, so one failure is enough. */
     private void promoteStandbyIfDue(long nowMillis) {
         NodeLink primary = links.getPrimary();
-        if (primary.failedAttemptCount >= (isResuming ? 1 : PROMOTION_FAILURE_COUNT)) {
+        if (primary.failedAttemptCount >= (isCatchingUp() ? 1 : PROMOTION_FAILURE_COUNT)) {
             links.promoteStandby(primary, nowMillis);
         }
     }

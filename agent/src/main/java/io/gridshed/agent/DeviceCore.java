@@ -64,7 +64,8 @@ final class DeviceCore {
                 platform.readPowerWatts(nowMillis));
     }
 
-    SyncRequest createSyncRequest(boolean isPrimary, boolean isHeartbeat, int roundTripMillis, int probeDelayMillis, long nowMillis) {
+    SyncRequest createSyncRequest(
+            boolean isPrimary, boolean isHeartbeat, int roundTripMillis, int probeDelayMillis, long nowMillis) {
         return new SyncRequest(
                 readStatus(nowMillis),
                 isPrimary,

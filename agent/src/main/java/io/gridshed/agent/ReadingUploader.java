@@ -67,6 +67,10 @@ final class ReadingUploader {
         return true;
     }
 
+    boolean isDraining() {
+        return isDraining;
+    }
+
     boolean hasBacklog() {
         return buffer.getBufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
     }

@@ -44,7 +44,9 @@ class CoapSessionsTest extends AgentTestBase {
         network.runFor(25_000);
         syncCount = home.completedSyncCount;
         network.runFor(100_000);
-        assertThat(home.completedSyncCount - syncCount).as("replies while curtailed").isEqualTo(4);
+        assertThat(home.completedSyncCount - syncCount)
+                .as("replies while curtailed")
+                .isEqualTo(4);
     }
 
     @Test

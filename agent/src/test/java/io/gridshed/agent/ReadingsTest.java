@@ -100,6 +100,23 @@ class ReadingsTest extends AgentTestBase {
     }
 
     @Test
+    void movesBacklogToStandbyAfterOneUnansweredSync() {
+        connectHome();
+        home.setLinkUp(false);
+        network.runFor(3_600_000);
+        region.credit = new UploadCredit(0, 2000);
+        home.setLinkUp(true);
+        network.runFor(1000);
+        region.credit = new UploadCredit(1000, 0);
+        region.getNode(0).isUp = false;
+
+        // The rest of the delay, one timeout of at most 375 ms, a sync and an upload. A second timeout takes 450 ms or
+        // more.
+        assertThat(network.runUntil(() -> !region.storedReadings.isEmpty(), 60_000))
+                .isLessThan(1080 + 375 + 450);
+    }
+
+    @Test
     void asksForCreditAgainAfterTheGivenDelay() {
         connectHome();
         home.setLinkUp(false);

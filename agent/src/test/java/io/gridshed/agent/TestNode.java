@@ -137,7 +137,10 @@ final class TestNode {
     private static boolean hasNews(SyncReply reply, SyncRequest request) {
         return reply instanceof SyncReply.Current current
                 ? current.nodeList() != null
-                        || !current.command().state().sequenceNumber().equals(request.status().appliedSequenceNumber())
+                        || !current.command()
+                                .state()
+                                .sequenceNumber()
+                                .equals(request.status().appliedSequenceNumber())
                 : !(reply instanceof SyncReply.KeepaliveAck);
     }
 

@@ -2,7 +2,6 @@ package io.gridshed.region.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.region.gateway.shard.GatewaySettings;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ControlTiming;
@@ -10,6 +9,7 @@ import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.region.gateway.SimulatedCell.Transmission;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.gridshed.region.gateway.shard.GatewaySettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

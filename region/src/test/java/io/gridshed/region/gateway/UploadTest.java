@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,13 +98,18 @@ class UploadTest {
     }
 
     @Test
-    void submitsRetransmittedBacklogOnceWhileCommitIsStalled() {
+    void submitsRetransmittedBacklogOncePerNodeWhileCommitIsStalled() {
         bufferReadings(576);
         cell.readings.commitGate = new CompletableFuture<>();
         cell.runFor(10_000);
-        assertThat(cell.requests.stream().filter(request -> request.kind() == MessageKind.BACKLOG_UPLOAD))
-                .hasSizeGreaterThan(3 * DEVICE_COUNT);
-        assertThat(cell.readings.submittedChunkCount).hasValue(DEVICE_COUNT);
+        // A device whose sync is late changes its primary, and that node knows nothing of the first upload.
+        List<Map.Entry<Integer, NodeAddress>> uploads = cell.requests.stream()
+                .filter(request -> request.kind() == MessageKind.BACKLOG_UPLOAD)
+                .map(request -> Map.entry(request.deviceIndex(), request.node()))
+                .toList();
+        assertThat(uploads).hasSizeGreaterThan(3 * DEVICE_COUNT);
+        assertThat(cell.readings.submittedChunkCount)
+                .hasValue(Set.copyOf(uploads).size());
 
         cell.readings.commitGate.complete(null);
         cell.runFor(1000);
