@@ -10,7 +10,8 @@ snapshot must not copy 45 days of data.
 
 Earlier research, not repeated here, ruled out every store with a row per reading (0.8 to 7M readings/s). It left
 RocksDB with a key per chunk, and files sealed once per day. We built the write and read paths of the first, and a
-variant of the second, behind `ReadingStore`. The commit "Compare the segment store with RocksDB" has the program.
+variant of the second, behind `ReadingStore`. Commit 431a9ab has the program. The segments in this table
+still held single readings; see [below](#runs-instead-of-readings).
 
 100,000 devices, no replication, three alternating runs on a heavily loaded shared machine. The first run includes JIT
 compilation. Write CPU runs until a snapshot is complete. A read is one thread reading and checking four hours.
@@ -40,7 +41,7 @@ first thing to change.
 
 ## End to end
 
-`ReadingsBenchmark 900000`: three replicas in one JVM with TLS and fsync, one run, machine load about 25 on 32 cores.
+`ReadingsBenchmark 900000` (removed in 0a64549): three replicas in one JVM with TLS and fsync, one run, machine load about 25 on 32 cores.
 
 | Phase | Result |
 |---|---|
@@ -66,7 +67,31 @@ build also polls less in the leader's sender; we did not separate the two change
 | At once | 17.6, 22.5, 21.7 | 25, 12, 16 | 98, 42, 56 |
 | Every 200 ms | 7.6, 7.5, 7.1 | 116, 116, 137 | 223, 218, 269 |
 
-The end-to-end figures above predate this change.
+The end-to-end figures above predate this change. The wait has since become [500 ms](storm-backlog.md#cpu).
+
+## Runs instead of readings
+
+A profile of the storm showed no single hot spot, but four calls and a dozen field writes per reading, on every replica and again in
+every merge. The unit is now a run: the consecutive readings of one device, log entry, status and partition, decoded into an
+`int[]` by one loop. Resent values are found per run, and only a run that overlaps an earlier one is compared value by value.
+
+The next profile surprised us: most of a flush was Zstandard building entropy tables. A memtable holds 5% of the devices, so a block of 256
+devices is under 1 kB, and each flush wrote 28,000 such frames. Blocks under 4 KiB are now stored nearly as they are, and a merge
+compresses them. Merges also rewrote the storm's readings while it still ran; they now wait for 32 segments, not 8, or until the
+partition is no longer written.
+
+518M readings into three replicas in one JVM on 8 cores, three consecutive runs each:
+
+| Store | Million readings/s | CPU per reading, all replicas |
+|---|---|---|
+| Runs (with a profiler attached) | 31, 37, 41 | 232, 192, 176 ns |
+| Also small blocks uncompressed, later merges, compressed entries | 54, 64, 73 | 134, 113, 98 ns |
+
+We did not separate the last three changes. Part of their gain is deferred work: the one merge after the storm is not in the second row.
+
+**Single-reading uploads stay slow**, at about 1.7M a second. The flush follows each device's linked list of chunks, which costs two
+cache misses per upload (about 0.6 µs), on one thread. Sorting the chunks first should halve that. We left it: 5M devices send at most
+83,000 uploads a second, which is 0.15 cores for all flushes of all nodes.
 
 ## Other decisions
 

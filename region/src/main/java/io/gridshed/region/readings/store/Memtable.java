@@ -4,27 +4,36 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
-/** The newest log entries, undecoded, with a linked list of chunks per device. Thread-safe. */
-final class Memtable {
+/**
+ * The newest log entries, undecoded, with a linked list of chunks per device. The entries are off the heap, where they
+ * would lengthen young collections and then fill the old generation. Thread-safe until it is closed.
+ */
+final class Memtable implements AutoCloseable {
     private static final int BATCH_OVERHEAD_BYTES = 100;
 
     private final ReadingGrid grid;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
-    private final List<LoggedBatch> batches = new ArrayList<>();
+    private final Arena arena = Arena.ofShared();
+    private final List<StoredBatch> batches = new ArrayList<>();
 
     /** Per chunk: the link to the device's previous chunk, and the chunk's batch, offset and length. */
     private final IntArrayList chunks = new IntArrayList();
@@ -33,6 +42,10 @@ final class Memtable {
     private int[] newestLinks = new int[0];
 
     private long sizeBytes;
+
+    /** A {@link LoggedBatch} whose chunks are in the arena. */
+    private record StoredBatch(
+            long logIndex, boolean isCorrection, MemorySegment packedChunks, Map<Integer, Integer> limitWattHours) {}
 
     Memtable(ReadingGrid grid) {
         this.grid = grid;
@@ -56,7 +69,11 @@ final class Memtable {
                 chunks.add(length);
                 newestLinks[deviceIndex] = link;
             });
-            batches.add(batch);
+            batches.add(new StoredBatch(
+                    batch.logIndex(),
+                    batch.isCorrection(),
+                    arena.allocateFrom(ValueLayout.JAVA_BYTE, batch.packedChunks()),
+                    batch.limitWattHours()));
             long linkBytes = (long) (chunks.size() - previousFieldCount) * Integer.BYTES;
             sizeBytes += batch.packedChunks().length + linkBytes + BATCH_OVERHEAD_BYTES;
         } finally {
@@ -76,6 +93,7 @@ final class Memtable {
             Consumer<ReadingRun> consumer) {
         var run = new ReadingRun();
         var cursor = new ReadingCursor();
+        byte[] chunk = new byte[ReadingChunk.MAX_ENCODED_LENGTH];
         var positions = new IntArrayList();
         lock.readLock().lock();
         try {
@@ -86,8 +104,11 @@ final class Memtable {
                 }
                 while (!positions.isEmpty()) {
                     int position = positions.popInt();
-                    LoggedBatch batch = batches.get(chunks.getInt(position + 1));
-                    cursor.reset(batch.packedChunks(), chunks.getInt(position + 2), chunks.getInt(position + 3));
+                    StoredBatch batch = batches.get(chunks.getInt(position + 1));
+                    int length = chunks.getInt(position + 3);
+                    MemorySegment.copy(
+                            batch.packedChunks(), ValueLayout.JAVA_BYTE, chunks.getInt(position + 2), chunk, 0, length);
+                    cursor.reset(chunk, 0, length);
                     scanChunk(batch, cursor, run, firstInterval, endInterval, consumer);
                 }
             }
@@ -110,8 +131,14 @@ final class Memtable {
         }
     }
 
+    /** Frees the entries. No scan may be running. */
+    @Override
+    public void close() {
+        arena.close();
+    }
+
     private void scanChunk(
-            LoggedBatch batch,
+            StoredBatch batch,
             ReadingCursor cursor,
             ReadingRun run,
             long firstInterval,

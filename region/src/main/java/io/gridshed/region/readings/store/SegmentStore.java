@@ -56,8 +56,8 @@ public final class SegmentStore implements ReadingStore {
     /** The only thread that removes segments. */
     private final ExecutorService compactionThread = createExecutor("readings-compaction", COMPACTION_NICE_INCREMENT);
 
-    /** Held for reading while the segments of a view are in use, and for writing while segments are deleted. */
-    private final ReadWriteLock segmentLock = new ReentrantReadWriteLock();
+    /** Held for reading while a view is in use, and for writing while segments or memtables are closed. */
+    private final ReadWriteLock viewLock = new ReentrantReadWriteLock();
 
     private final Queue<CompletableFuture<Void>> pendingFlushes = new ArrayDeque<>();
     private Memtable activeMemtable;
@@ -108,7 +108,7 @@ public final class SegmentStore implements ReadingStore {
         long firstInterval = grid.getInterval(query.startMillis());
         long endInterval = firstInterval + block.getIntervalCount();
         Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
-        segmentLock.readLock().lock();
+        viewLock.readLock().lock();
         try (var decompressor = new ZstdDecompressCtx()) {
             View current = view;
             long lastPartition = grid.getPartition(endInterval - 1);
@@ -124,7 +124,7 @@ public final class SegmentStore implements ReadingStore {
                         query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
             }
         } finally {
-            segmentLock.readLock().unlock();
+            viewLock.readLock().unlock();
         }
     }
 
@@ -164,16 +164,17 @@ public final class SegmentStore implements ReadingStore {
         activeMemtable = new Memtable(grid);
         List<Memtable> memtables = List.of(activeMemtable);
         submitTask(compactionThread, () -> {
-                    segmentLock.writeLock().lock();
+                    viewLock.writeLock().lock();
                     try {
                         deleteSegments(view.segmentsByPartition().values());
+                        view.memtables().forEach(Memtable::close);
                         List<Segment> segments = new ArrayList<>();
                         for (Path file : MoreFiles.listFiles(snapshotDirectory)) {
                             segments.add(new Segment(Files.createLink(directory.resolve(file.getFileName()), file)));
                         }
                         publishView(segments, memtables);
                     } finally {
-                        segmentLock.writeLock().unlock();
+                        viewLock.writeLock().unlock();
                     }
                 })
                 .join();
@@ -201,12 +202,10 @@ public final class SegmentStore implements ReadingStore {
             executor.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);
         }
-        segmentLock.writeLock().lock();
-        try {
+        runWithoutReaders(() -> {
             view.segmentsByPartition().values().forEach(Segment::close);
-        } finally {
-            segmentLock.writeLock().unlock();
-        }
+            view.memtables().forEach(Memtable::close);
+        });
     }
 
     private static void addToBlock(ReadingBlock block, long firstInterval, ReadingRun run) {
@@ -259,6 +258,7 @@ public final class SegmentStore implements ReadingStore {
                             .filter(other -> !other.equals(memtable))
                             .toList());
         }
+        runWithoutReaders(memtable::close);
         var _ = submitTask(compactionThread, this::compactSegments);
     }
 
@@ -292,27 +292,31 @@ public final class SegmentStore implements ReadingStore {
     }
 
     private void deleteSegments(Collection<Segment> segments) throws IOException {
-        segmentLock.writeLock().lock();
-        try {
-            segments.forEach(Segment::close);
-        } finally {
-            segmentLock.writeLock().unlock();
-        }
+        runWithoutReaders(() -> segments.forEach(Segment::close));
         for (Segment segment : segments) {
             Files.delete(segment.getPath());
         }
     }
 
+    private void runWithoutReaders(Runnable action) {
+        viewLock.writeLock().lock();
+        try {
+            action.run();
+        } finally {
+            viewLock.writeLock().unlock();
+        }
+    }
+
     private void linkSegments(Path checkpoint) throws IOException {
         Files.createDirectory(checkpoint);
-        segmentLock.readLock().lock();
+        viewLock.readLock().lock();
         try {
             View current = view;
             for (Segment segment : current.segmentsByPartition().values()) {
                 Files.createLink(checkpoint.resolve(segment.getPath().getFileName()), segment.getPath());
             }
         } finally {
-            segmentLock.readLock().unlock();
+            viewLock.readLock().unlock();
         }
     }
 
