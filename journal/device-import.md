@@ -70,6 +70,11 @@ Parsing each distinct number once came later; it had been 14% of the checking th
 The second phase is bound by this machine's CPU: six nodes apply each device, and their snapshots and collections take as much
 again. The center's apply thread needs 2.3 µs per device, so more cores could bring the phase to about 12 s.
 
+We then tokenized on a third thread, one block of rows ahead, and kept six batches in flight instead of three. With one node per
+site the import took 40.7, 40.5 and 40.4 s, against 41.4 s, so neither change was kept. The checking thread was as busy as before:
+it now missed the cache on every string that another core had written. A faster check would have to give each thread whole lines
+from start to finish.
+
 ## Files as people save them
 
 64 generated variants of a small device file were checked with a dry run. 32 gave the same result. 18 were refused; the

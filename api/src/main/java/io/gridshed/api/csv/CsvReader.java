@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  *
  * {@snippet :
- * try (CsvReader reader = CsvReader.open(file, List.of("device_id", "rated_kw"))) {
+ * try (CsvReader reader = CsvReader.openReader(file, List.of("device_id", "rated_kw"))) {
  *     CsvReader.Column ratedKw = reader.getColumn("rated_kw");
  *     while (reader.nextRow()) {
  *         total += ratedKw.getDouble();
