@@ -1,18 +1,19 @@
 # Design review
 
 A model that had written none of the code followed one cancel (center, region, gateway, device) and one reading
-(agent, gateway, log, store, results), and then read the other modules. It did not cover the console's JavaScript,
-the scenario runner or most of the deterministic simulation. A search for unused methods used the compiler's symbol tables.
+(agent, gateway, log, store, results), and then read the other modules. It did not cover a few pages of the console
+or most of the deterministic simulation. A search for unused methods used the compiler's symbol tables.
 
 ## Wrong answers
 
 | Defect | Fix |
 |---|---|
 | The center acknowledged an opt-out from an event that does not exist. A typing error protected nobody. | It is refused. |
-| A local exemption was `pending` because its devices had just left the region. Its repetition answered `acknowledged`. | The audit record keeps the skipped devices. |
+| A local exemption was `pending` because its devices had just left the region. Its repetition answered `acknowledged`. | It is refused, since no repetition could resolve `pending`. |
 | A second cancel moved `hard_end` later, and could turn `cancelled` into `ended`. A region's API ignored a cancel in `hard_end`. | The first cancel counts, at both sites. |
 | An import composed accents in names, but a request did not. The bytes of the imported file named no home or feeder. | Both use one function. |
 | An export reported the count of versions as `newest_version`. The numbers have a gap after a restore. | It reports the number. |
+| An agent threw an exception if an upload took a session's last request number just before a heartbeat. | The upload replaces that heartbeat. Found by reading; no test reaches that number. |
 
 No loss of acknowledged data was found.
 
@@ -24,6 +25,7 @@ No loss of acknowledged data was found.
 - `demo` had no test. It now runs with one node per site and a shortened timeline.
 - The tests of key rotation appended a log entry, `SetKeyGenerations`, that no server sent. The entry is gone, and the
   tests take the servers' path.
+- Only a fake node tested the silence after a heartbeat. The real gateway now has three tests of it.
 
 ## Logic that existed more than once
 
@@ -33,10 +35,11 @@ No loss of acknowledged data was found.
 | Upload of a file with progress lines, at both ends | `UploadReport`, `OperatorClient.sendUpload` |
 | The lowercase name of an enum constant | `EnumNames`. The `protocol` module keeps its own, since it depends on no other. |
 | Three fakes of `ControlPlane` in the region's tests | `FakeControlPlane` |
+| The storage of `TestHome`, `TestDevice` and `HomeHardware` | `MemoryStorage` |
 | Paging, `readRecords`, temporary files, truncation of a quoted value | One function each |
 
-Three classes were named `OperatorRequest`; two are now `RepeatableRequest` and `RequestAttempts`. About 90 one-word methods
-got a noun. `close`, record accessors, `ofX` factories and overrides of library methods keep their conventional names.
+Three classes were named `OperatorRequest`; two are now `RepeatableRequest` and `RequestAttempts`. About 120 one-word methods
+got a noun. `close`, record accessors, `ofX` factories, `build`, `run` and overrides of library methods keep their conventional names.
 
 ## Time of the suite
 
@@ -53,6 +56,7 @@ The test of `demo` adds about 30 s.
 
 - The tests of `cli` keep their own simulated region. Sharing the fake needs a test jar, which breaks a build with
   `-Dmaven.test.skip`.
+- `DeviceHardware` does not use `MemoryStorage`. It computes history on demand, so that millions of devices fit in memory.
 - The center and a region each define the event routes. Their answers differ in meaning: all regions, or one.
 - Regions accept per-type actions and a change of scope in an `EventSpec`, which the center never sends.
 - `ControlPlane` offers writes to callers that only read. A read-only interface would be narrower.

@@ -181,7 +181,11 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             boolean isPrimary = links.isPrimary(link);
             link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
             var request = core.createSyncRequest(
-                    isPrimary, false, roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+                    isPrimary,
+                    /* isHeartbeat= */ false,
+                    roundTrip.getSmoothedMillis(),
+                    link.probeDelayMillis,
+                    nowMillis);
             link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
         }
         long minTimeoutMillis = link.isKeepaliveScheduled ? runtime.addJitter(getKeepaliveTimeoutMillis()) : 0;
@@ -213,10 +217,12 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         link.remainingHeartbeatCount--;
         link.deadlineMillis = keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis);
         boolean hasUploaded = isPrimary && core.uploader.startCurrentUpload(nowMillis, this);
-        link.wasKeepaliveSkipped = hasUploaded && !link.wasKeepaliveSkipped;
+        // The upload may have taken the session's last request number.
+        link.wasKeepaliveSkipped = hasUploaded && (!link.wasKeepaliveSkipped || session.isExhausted());
         if (!link.wasKeepaliveSkipped) {
             AgentRuntime runtime = core.runtime;
-            var request = core.createSyncRequest(isPrimary, true, roundTrip.getSmoothedMillis(), 0, nowMillis);
+            var request = core.createSyncRequest(
+                    isPrimary, /* isHeartbeat= */ true, roundTrip.getSmoothedMillis(), 0, nowMillis);
             link.recordHeartbeat(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
             sendOutput(link, MessageKind.SYNC);
         }

@@ -119,7 +119,8 @@ final class MqttConnection implements Transport {
             nextRequestId = (nextRequestId + 1) & Integer.MAX_VALUE;
             exchange.recordAttempt(nextRequestId, nowMillis);
             exchange.deadlineMillis = nowMillis + SYNC_TIMEOUT_MILLIS;
-            var request = core.createSyncRequest(true, false, roundTrip.getSmoothedMillis(), 0, nowMillis);
+            var request = core.createSyncRequest(
+                    /* isPrimary= */ true, /* isHeartbeat= */ false, roundTrip.getSmoothedMillis(), 0, nowMillis);
             publishMessage(MessageKind.SYNC, new Uplink.Sync(nextRequestId, request));
         }
     }

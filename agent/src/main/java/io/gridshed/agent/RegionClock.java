@@ -17,7 +17,7 @@ final class RegionClock {
     private long requestSentMillis;
     private long replyReceivedMillis;
 
-    void synchronize(long regionTimeMillis, long requestSentMillis, long replyReceivedMillis) {
+    void synchronizeClock(long regionTimeMillis, long requestSentMillis, long replyReceivedMillis) {
         this.regionTimeMillis = regionTimeMillis;
         this.requestSentMillis = requestSentMillis;
         this.replyReceivedMillis = replyReceivedMillis;

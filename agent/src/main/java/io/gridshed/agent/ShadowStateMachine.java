@@ -56,7 +56,7 @@ final class ShadowStateMachine {
     }
 
     void synchronizeClock(long regionTimeMillis, long requestSentMillis, long nowMillis) {
-        clock.synchronize(regionTimeMillis, requestSentMillis, nowMillis);
+        clock.synchronizeClock(regionTimeMillis, requestSentMillis, nowMillis);
     }
 
     Outcome applyCommand(Command command, long nowMillis) {

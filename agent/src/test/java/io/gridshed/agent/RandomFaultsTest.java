@@ -65,7 +65,7 @@ class RandomFaultsTest extends AgentTestBase {
                     .findFirst()
                     .orElseThrow();
             assertThat(network.nowMillis).isBetween(newest.notBeforeMillis(), newest.expiresAtMillis());
-            assertThat(home.durableState.isOptedOut()).isFalse();
+            assertThat(home.loadState().isOptedOut()).isFalse();
         }
     }
 

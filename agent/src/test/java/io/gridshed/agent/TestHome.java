@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.platform.DevicePlatform;
 import io.gridshed.agent.platform.DurableState;
-import io.gridshed.agent.platform.MemoryReadingBuffer;
+import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.agent.platform.MqttClient;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
-import io.gridshed.protocol.message.Reading;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
@@ -23,18 +21,16 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** A device with a constant load, a drifting clock and a router. Its records are in true time. */
-final class TestHome implements DevicePlatform, MqttClient {
+final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient {
     static final String DEVICE_ID = "home-1";
     static final byte[] KEY = HexFormat.of().parseHex("000102030405060708090a0b0c0d0e0f");
     static final int POWER_WATTS = 1200;
 
-    final MemoryReadingBuffer buffer;
     final List<DesiredState> appliedStates = new ArrayList<>();
     final List<Long> startTimes = new ArrayList<>();
     final List<Long> endTimes = new ArrayList<>();
     DeviceAgent agent;
     DesiredState curtailment;
-    DurableState durableState = DurableState.FACTORY_NEW;
     TestNode mqttNode;
     boolean isOnline = true;
     boolean blocksUdp;
@@ -53,10 +49,10 @@ final class TestHome implements DevicePlatform, MqttClient {
     private long scheduledMillis;
 
     TestHome(TestNetwork network, AgentSettings settings, NodeList bootstrapNodes) {
+        super(settings.readingIntervalSeconds());
         this.network = network;
         runtime = new AgentRuntime(settings, network.random);
         credentials = new DeviceCredentials(DEVICE_ID, KEY, bootstrapNodes);
-        buffer = new MemoryReadingBuffer(settings.readingIntervalSeconds());
     }
 
     void bootDevice() {
@@ -124,7 +120,7 @@ final class TestHome implements DevicePlatform, MqttClient {
 
     @Override
     public void startCurtailment(long nowMillis, DesiredState state) {
-        assertThat(durableState.sequenceNumber()).isEqualTo(state.sequenceNumber());
+        assertThat(loadState().sequenceNumber()).isEqualTo(state.sequenceNumber());
         curtailment = state;
         startTimes.add(network.nowMillis);
     }
@@ -148,41 +144,11 @@ final class TestHome implements DevicePlatform, MqttClient {
     }
 
     @Override
-    public DurableState loadState() {
-        return durableState;
-    }
-
-    @Override
     public void storeState(DurableState state) {
         if (failsToStore) {
             throw new IllegalStateException("storage failed");
         }
-        durableState = state;
-    }
-
-    @Override
-    public long getRecordedUntilMillis() {
-        return buffer.getRecordedUntilMillis();
-    }
-
-    @Override
-    public void appendReading(Reading reading) {
-        buffer.appendReading(reading);
-    }
-
-    @Override
-    public int getBufferedReadingCount() {
-        return buffer.getBufferedReadingCount();
-    }
-
-    @Override
-    public ReadingChunk peekReadings(int maxReadingCount) {
-        return buffer.peekReadings(maxReadingCount);
-    }
-
-    @Override
-    public void removeReadings(long firstIntervalStartMillis, int readingCount) {
-        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        super.storeState(state);
     }
 
     @Override

@@ -82,7 +82,7 @@ final class TestNode {
                 || (kind == MessageKind.UPLOAD && countReceived(kind) <= lostUploadCount)) {
             return;
         }
-        if (header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
+        if (header.parseDatagram(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
             endpoint.writeChallenge(header, 0, 0, output);
             sendOutput();
             return;

@@ -80,7 +80,8 @@ public final class RandomMessages {
     public SyncRequest drawSyncRequest() {
         return new SyncRequest(
                 drawStatus(),
-                random.nextBoolean(), random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean(),
                 drawDelay(),
                 drawInt(Integer.MAX_VALUE),
                 random.nextInt(),

@@ -56,7 +56,7 @@ public final class RegionNode {
         }
         RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
         closer.register(scheduler::close);
-        Gateway gateway = Gateway.start(context, control, observations, readingSink);
+        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink);
         closer.register(gateway::close);
 
         services.addAll(control.createServices(scheduler));

@@ -82,7 +82,7 @@ final class RunCommand implements Callable<Integer> {
         try (HistoryWriter history = outputDirectory == null
                         ? HistoryWriter.createDiscarding()
                         : HistoryWriter.createForShard(outputDirectory, shard.index());
-                Fleet fleet = SimulatedFleet.start(new FleetOptions(
+                Fleet fleet = SimulatedFleet.startFleet(new FleetOptions(
                         population,
                         shard,
                         credentials,

@@ -9,7 +9,7 @@ public final class ShardConverter implements ITypeConverter<Shard> {
     @Override
     public Shard convert(String text) {
         try {
-            return Shard.parse(text);
+            return Shard.parseShard(text);
         } catch (IllegalArgumentException e) {
             throw new TypeConversionException(String.valueOf(e.getMessage()));
         }

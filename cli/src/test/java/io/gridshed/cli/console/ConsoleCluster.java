@@ -102,7 +102,7 @@ final class ConsoleCluster implements Closeable {
             text = text.replace(keys.get(deviceId), keys.get(keyOwnerId));
         }
         Files.writeString(credentials, text);
-        fleet = closer.register(SimulatedFleet.start(new FleetOptions(
+        fleet = closer.register(SimulatedFleet.startFleet(new FleetOptions(
                 population,
                 Shard.WHOLE_FLEET,
                 credentials,

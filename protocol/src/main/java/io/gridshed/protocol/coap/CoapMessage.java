@@ -27,7 +27,7 @@ public final class CoapMessage {
         if (length > Coap.MAX_DATAGRAM_LENGTH) {
             throw new MalformedMessageException("datagram length=" + length + " exceeds " + Coap.MAX_DATAGRAM_LENGTH);
         }
-        int first = reader.reset(array, offset, length).readByte();
+        int first = reader.openRange(array, offset, length).readByte();
         tokenLength = first & 0x0F;
         if (first >>> 6 != Coap.VERSION || tokenLength > Coap.MAX_TOKEN_LENGTH) {
             throw new MalformedMessageException("firstByte=" + first + " does not start a CoAP message");
@@ -41,7 +41,7 @@ public final class CoapMessage {
 
     /** Parses an OSCORE plaintext, which has a code, options and a payload, but no type, message ID or token. */
     public void parsePlaintext(byte[] array, int offset, int length) {
-        code = reader.reset(array, offset, length).readByte();
+        code = reader.openRange(array, offset, length).readByte();
         parseOptionsAndPayload();
     }
 
@@ -163,6 +163,6 @@ public final class CoapMessage {
 
     /** Returns a reader at the start of the payload, valid until the next call on this object. */
     public ByteReader openPayload() {
-        return reader.reset(getArray(), payloadOffset, payloadLength);
+        return reader.openRange(getArray(), payloadOffset, payloadLength);
     }
 }

@@ -46,7 +46,7 @@ public final class AesCcm {
     }
 
     /** Encrypts {@code length} bytes in place and writes the tag after them. */
-    public void encrypt(byte[] data, int offset, int length) {
+    public void encryptInPlace(byte[] data, int offset, int length) {
         generateKeyStream(length);
         putLong(data, offset + length, computeTag(data, offset, length));
         applyKeyStream(data, offset, length);
@@ -56,7 +56,7 @@ public final class AesCcm {
      * Decrypts {@code length} bytes in place and verifies the tag after them. If this returns false, the bytes must not
      * be used.
      */
-    public boolean decrypt(byte[] data, int offset, int length) {
+    public boolean decryptInPlace(byte[] data, int offset, int length) {
         generateKeyStream(length);
         applyKeyStream(data, offset, length);
         return computeTag(data, offset, length) == getLong(data, offset + length);

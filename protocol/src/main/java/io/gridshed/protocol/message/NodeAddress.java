@@ -15,7 +15,7 @@ public record NodeAddress(String host, int devicePort, int backlogPort, int mqtt
     }
 
     /** Parses the form of {@link #toString()}. */
-    public static NodeAddress parse(String text) {
+    public static NodeAddress parseAddress(String text) {
         int separatorIndex = text.lastIndexOf(':');
         String ports = text.substring(separatorIndex + 1);
         if (separatorIndex < 0 || !ports.matches("[0-9]{1,5}/[0-9]{1,5}/[0-9]{1,5}")) {

@@ -36,9 +36,9 @@ public final class NodeList {
     }
 
     /** Parses the form of {@link #toString()}. */
-    public static NodeList parse(String text) {
+    public static NodeList parseNodes(String text) {
         return new NodeList(Arrays.stream(text.strip().split(" +", -1))
-                .map(NodeAddress::parse)
+                .map(NodeAddress::parseAddress)
                 .toList());
     }
 

@@ -44,8 +44,8 @@ public final class ReadingChunk {
     }
 
     /** Validates and copies one encoded chunk, or throws {@link MalformedMessageException}. */
-    public static ReadingChunk parse(byte[] array, int offset, int length) {
-        var cursor = new ReadingCursor().reset(array, offset, length);
+    public static ReadingChunk parseChunk(byte[] array, int offset, int length) {
+        var cursor = new ReadingCursor().openChunk(array, offset, length);
         long firstIntervalStartMillis = cursor.getFirstIntervalStartMillis();
         cursor.validateRemaining();
         return new ReadingChunk(
@@ -56,9 +56,9 @@ public final class ReadingChunk {
     }
 
     /** Consumes the remaining bytes of {@code reader} as one chunk. */
-    public static ReadingChunk parse(ByteReader reader) {
+    public static ReadingChunk parseChunk(ByteReader reader) {
         int length = reader.getRemaining();
-        return parse(reader.getArray(), reader.skipBytes(length), length);
+        return parseChunk(reader.getArray(), reader.skipBytes(length), length);
     }
 
     /** Encodes readings, which are in time order, in as few chunks as gaps and the size limits allow. */
@@ -104,12 +104,12 @@ public final class ReadingChunk {
     }
 
     public ReadingCursor openCursor() {
-        return new ReadingCursor().reset(encoded, 0, encoded.length);
+        return new ReadingCursor().openChunk(encoded, 0, encoded.length);
     }
 
     public List<Reading> toReadings() {
         var readings = new ArrayList<Reading>(readingCount);
-        for (ReadingCursor cursor = openCursor(); cursor.advance(); ) {
+        for (ReadingCursor cursor = openCursor(); cursor.advanceReading(); ) {
             readings.add(cursor.toReading());
         }
         return readings;
@@ -224,7 +224,7 @@ public final class ReadingChunk {
         /** Returns the chunk, which needs at least one reading, and empties this builder. */
         public ReadingChunk build() {
             Limits.checkRange("readingCount", readingCount, 1, MAX_READING_COUNT);
-            header.clear()
+            header.clearBytes()
                     .writeByte(FORMAT_VERSION)
                     .writeVarint(intervalSeconds)
                     .writeVarint(firstIntervalStartMillis / 1000)
@@ -232,7 +232,7 @@ public final class ReadingChunk {
             byte[] encoded = Arrays.copyOf(header.getArray(), header.getLength() + body.getLength());
             System.arraycopy(body.getArray(), 0, encoded, header.getLength(), body.getLength());
             var chunk = new ReadingChunk(encoded, intervalSeconds, firstIntervalStartMillis, readingCount);
-            body.clear();
+            body.clearBytes();
             readingCount = 0;
             setPrevious(0, 0, 0, 0);
             return chunk;

@@ -23,12 +23,12 @@ public final class ReadingCursor {
     private long largestMagnitude;
 
     /** Reads the header of an encoded chunk and positions this cursor before its first reading. */
-    public ReadingCursor reset(byte[] array, int offset, int length) {
+    public ReadingCursor openChunk(byte[] array, int offset, int length) {
         if (length > ReadingChunk.MAX_ENCODED_LENGTH) {
             throw new MalformedMessageException(
                     "chunk length=" + length + " exceeds " + ReadingChunk.MAX_ENCODED_LENGTH);
         }
-        int version = reader.reset(array, offset, length).readByte();
+        int version = reader.openRange(array, offset, length).readByte();
         if (version != ReadingChunk.FORMAT_VERSION) {
             throw new MalformedMessageException("chunk version=" + version + " is not " + ReadingChunk.FORMAT_VERSION);
         }
@@ -48,7 +48,7 @@ public final class ReadingCursor {
     }
 
     /** Moves to the next reading; returns false after the last. */
-    public boolean advance() {
+    public boolean advanceReading() {
         if (readingIndex + 1 == readingCount) {
             return false;
         }
@@ -68,13 +68,13 @@ public final class ReadingCursor {
     }
 
     /**
-     * Moves over 1 to {@code maxCount} readings that have the same status, several times faster than {@link #advance}.
+     * Moves over 1 to {@code maxCount} readings that have the same status, several times faster than {@link #advanceReading}.
      * Returns their count, or 0 after the last reading.
      *
      * @param wattHours receives their energy from index 0, unless it is null
      */
     public int advanceRun(int @Nullable [] wattHours, int maxCount) {
-        if (!advance()) {
+        if (!advanceReading()) {
             return 0;
         }
         int endCount = Math.min(maxCount, readingCount - readingIndex);
@@ -88,7 +88,7 @@ public final class ReadingCursor {
             if (wattHours != null) {
                 wattHours[count] = energy;
             }
-            // A status, a difference of over two bytes and an energy that could overflow are left to advance().
+            // A status, a difference of over two bytes and an energy that could overflow are left to advanceReading.
             if (++count == endCount || position > lastPosition || magnitude >>> SAFE_MAGNITUDE_BITS != 0) {
                 break;
             }

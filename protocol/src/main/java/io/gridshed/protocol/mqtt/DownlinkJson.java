@@ -69,9 +69,9 @@ final class DownlinkJson {
                         json.getLong("region_time_ms"),
                         decodeCommand(json.getObject("desired")),
                         decodeCredit(json),
-                        json.hasField("nodes") ? NodeList.parse(json.getText("nodes")) : null);
+                        json.hasField("nodes") ? NodeList.parseNodes(json.getText("nodes")) : null);
             case "keepalive" -> SyncReply.KEEPALIVE_ACK;
-            case "redirect" -> new SyncReply.Redirect(NodeList.parse(json.getText("nodes")));
+            case "redirect" -> new SyncReply.Redirect(NodeList.parseNodes(json.getText("nodes")));
             case "unavailable" -> new SyncReply.Unavailable(json.getInt("retry_after_ms"));
             default -> throw new MalformedMessageException("result=" + result + " is unknown");
         };

@@ -31,7 +31,7 @@ record JsonFields(JsonNode object) {
         }
     }
 
-    static JsonFields parse(byte[] payload) {
+    static JsonFields parsePayload(byte[] payload) {
         if (payload.length > MqttBinding.MAX_PAYLOAD_LENGTH) {
             throw new MalformedMessageException(
                     "payload length=" + payload.length + " exceeds " + MqttBinding.MAX_PAYLOAD_LENGTH);

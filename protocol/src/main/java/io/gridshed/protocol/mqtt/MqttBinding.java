@@ -63,10 +63,11 @@ public final class MqttBinding {
         byte[] payload = publication.payload();
         try {
             return switch (removePrefix(publication.topic())) {
-                case UP_SYNC -> UplinkJson.decodeSync(JsonFields.parse(payload));
+                case UP_SYNC -> UplinkJson.decodeSync(JsonFields.parsePayload(payload));
                 case UP_CONFIRM ->
-                    new Uplink.PushResponse(new Confirmation(UplinkJson.decodeStatus(JsonFields.parse(payload))));
-                case UP_READINGS -> new Uplink.Upload(UplinkJson.decodeChunk(JsonFields.parse(payload)));
+                    new Uplink.PushResponse(
+                            new Confirmation(UplinkJson.decodeStatus(JsonFields.parsePayload(payload))));
+                case UP_READINGS -> new Uplink.Upload(UplinkJson.decodeChunk(JsonFields.parsePayload(payload)));
                 default ->
                     throw new MalformedMessageException("topic=%s is not %s followed by %s, %s or %s"
                             .formatted(publication.topic(), topicPrefix, UP_SYNC, UP_CONFIRM, UP_READINGS));
@@ -92,12 +93,12 @@ public final class MqttBinding {
         byte[] payload = publication.payload();
         try {
             return switch (removePrefix(publication.topic())) {
-                case DOWN_DESIRED -> new Downlink.Push(DownlinkJson.decodeCommand(JsonFields.parse(payload)));
-                case DOWN_SYNC -> DownlinkJson.decodeSyncResponse(JsonFields.parse(payload));
+                case DOWN_DESIRED -> new Downlink.Push(DownlinkJson.decodeCommand(JsonFields.parsePayload(payload)));
+                case DOWN_SYNC -> DownlinkJson.decodeSyncResponse(JsonFields.parsePayload(payload));
                 case DOWN_READINGS ->
-                    new Downlink.UploadResponse(DownlinkJson.decodeUploadReply(JsonFields.parse(payload)));
+                    new Downlink.UploadResponse(DownlinkJson.decodeUploadReply(JsonFields.parsePayload(payload)));
                 case DOWN_ERROR ->
-                    new Downlink.ErrorReport(JsonFields.parse(payload).getText("message"));
+                    new Downlink.ErrorReport(JsonFields.parsePayload(payload).getText("message"));
                 default -> throw new MalformedMessageException("topic=" + publication.topic() + " is unknown");
             };
         } catch (IllegalArgumentException e) {

@@ -53,7 +53,8 @@ final class UplinkJson {
                 json.getInt("request_id", 0),
                 new SyncRequest(
                         decodeStatus(json),
-                        true, false,
+                        /* isPrimary= */ true,
+                        /* isHeartbeat= */ false,
                         json.getInt("round_trip_ms", 0),
                         json.getInt("buffered_reading_count", 0),
                         (int) json.getLong("node_list_version", 0),

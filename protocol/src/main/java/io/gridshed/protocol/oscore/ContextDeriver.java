@@ -38,7 +38,7 @@ public final class ContextDeriver {
     }
 
     private byte[] expandBlock(long id, byte @Nullable [] idContext, byte[] type, int outputLength) {
-        info.clear().writeByte(Cbor.ARRAY | 5);
+        info.clearBytes().writeByte(Cbor.ARRAY | 5);
         Cbor.writeByteString(info, id, OscoreId.getLength(id));
         if (idContext == null) {
             info.writeByte(Cbor.NULL);

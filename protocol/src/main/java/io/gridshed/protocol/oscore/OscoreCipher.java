@@ -26,14 +26,14 @@ public final class OscoreCipher {
     /** Encrypts {@code output} from {@code plaintextOffset} to its end, and appends the tag. */
     public void protectRequest(OscoreContext context, long partialIv, ByteWriter output, int plaintextOffset) {
         prepareExchange(context, context.senderId(), partialIv, context.recipientId(), OscoreOption.NO_PARTIAL_IV);
-        encrypt(context, output, plaintextOffset);
+        encryptPlaintext(context, output, plaintextOffset);
     }
 
     /** Like {@link #protectRequest}. {@code partialIv} may be {@link OscoreOption#NO_PARTIAL_IV}. */
     public void protectResponse(
             OscoreContext context, long requestPartialIv, long partialIv, ByteWriter output, int plaintextOffset) {
         prepareExchange(context, context.recipientId(), requestPartialIv, context.senderId(), partialIv);
-        encrypt(context, output, plaintextOffset);
+        encryptPlaintext(context, output, plaintextOffset);
     }
 
     /**
@@ -42,14 +42,14 @@ public final class OscoreCipher {
      */
     public @Nullable CoapMessage verifyRequest(OscoreContext context, long partialIv, CoapMessage message) {
         prepareExchange(context, context.recipientId(), partialIv, context.senderId(), OscoreOption.NO_PARTIAL_IV);
-        return decrypt(context, message);
+        return decryptPayload(context, message);
     }
 
     /** Like {@link #verifyRequest}. It fails for a response to any other request. */
     public @Nullable CoapMessage verifyResponse(
             OscoreContext context, long requestPartialIv, long partialIv, CoapMessage message) {
         prepareExchange(context, context.senderId(), requestPartialIv, context.recipientId(), partialIv);
-        return decrypt(context, message);
+        return decryptPayload(context, message);
     }
 
     private void prepareExchange(
@@ -61,7 +61,11 @@ public final class OscoreCipher {
         }
         int kidLength = OscoreId.getLength(requesterId);
         int partialIvLength = OscoreOption.getPartialIvLength(requestPartialIv);
-        associatedData.clear().writeByte(Cbor.ARRAY | 3).writeBytes(ENCRYPT0).writeByte(Cbor.BYTE_STRING);
+        associatedData
+                .clearBytes()
+                .writeByte(Cbor.ARRAY | 3)
+                .writeBytes(ENCRYPT0)
+                .writeByte(Cbor.BYTE_STRING);
         Cbor.writeByteStringHead(associatedData, AAD_ARRAY_OVERHEAD + kidLength + partialIvLength)
                 .writeByte(Cbor.ARRAY | 5)
                 .writeByte(OSCORE_VERSION)
@@ -73,20 +77,20 @@ public final class OscoreCipher {
         ccm.setAssociatedData(associatedData.getArray(), associatedData.getLength());
     }
 
-    private void encrypt(OscoreContext context, ByteWriter output, int plaintextOffset) {
+    private void encryptPlaintext(OscoreContext context, ByteWriter output, int plaintextOffset) {
         ccm.setKey(context.senderKeyHigh(), context.senderKeyLow());
-        ccm.encrypt(output.getArray(), plaintextOffset, output.getLength() - plaintextOffset);
+        ccm.encryptInPlace(output.getArray(), plaintextOffset, output.getLength() - plaintextOffset);
         output.setLength(output.getLength() + AesCcm.TAG_LENGTH);
     }
 
-    private @Nullable CoapMessage decrypt(OscoreContext context, CoapMessage message) {
+    private @Nullable CoapMessage decryptPayload(OscoreContext context, CoapMessage message) {
         int length = message.getPayloadLength() - AesCcm.TAG_LENGTH;
         if (length < 1) {
             return null;
         }
         System.arraycopy(message.getArray(), message.getPayloadOffset(), plaintext, 0, message.getPayloadLength());
         ccm.setKey(context.recipientKeyHigh(), context.recipientKeyLow());
-        if (!ccm.decrypt(plaintext, 0, length)) {
+        if (!ccm.decryptInPlace(plaintext, 0, length)) {
             return null;
         }
         innerMessage.parsePlaintext(plaintext, 0, length);

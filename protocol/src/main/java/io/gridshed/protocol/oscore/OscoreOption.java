@@ -26,8 +26,8 @@ public final class OscoreOption {
     private int kidContextLength;
 
     /** Parses the option of a message that has one, or throws {@link MalformedMessageException}. */
-    public void parse(CoapMessage message) {
-        reader.reset(message.getArray(), message.getOscoreOffset(), message.getOscoreLength());
+    public void parseOption(CoapMessage message) {
+        reader.openRange(message.getArray(), message.getOscoreOffset(), message.getOscoreLength());
         int flags = reader.getRemaining() == 0 ? 0 : reader.readByte();
         int partialIvLength = flags & PARTIAL_IV_LENGTH_MASK;
         if ((flags & RESERVED_FLAGS) != 0 || partialIvLength > MAX_PARTIAL_IV_LENGTH) {
@@ -67,7 +67,7 @@ public final class OscoreOption {
      *
      * @param previousOptionNumber the number of the option written before, or 0
      */
-    public static void write(
+    public static void writeOption(
             ByteWriter output, int previousOptionNumber, long partialIv, long kid, byte @Nullable [] kidContext) {
         int partialIvLength = getPartialIvLength(partialIv);
         int kidLength = kid == OscoreId.NONE ? 0 : OscoreId.getLength(kid);

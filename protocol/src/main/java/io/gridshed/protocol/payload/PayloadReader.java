@@ -71,7 +71,8 @@ public final class PayloadReader {
             return switch (kind) {
                 case PayloadCodes.REPLY_CURRENT -> readCurrentReply(input);
                 case PayloadCodes.REPLY_KEEPALIVE_ACK -> SyncReply.KEEPALIVE_ACK;
-                case PayloadCodes.REPLY_REDIRECT -> new SyncReply.Redirect(NodeList.parse(readNodeListText(input)));
+                case PayloadCodes.REPLY_REDIRECT ->
+                    new SyncReply.Redirect(NodeList.parseNodes(readNodeListText(input)));
                 case PayloadCodes.REPLY_UNAVAILABLE -> new SyncReply.Unavailable(readDelay(input, "retryAfterMillis"));
                 default -> throw new MalformedMessageException("sync reply kind=" + kind + " is unknown");
             };
@@ -109,7 +110,8 @@ public final class PayloadReader {
         Command command = readCommand(input);
         UploadCredit credit = readUploadCredit(input);
         String nodes = readNodeListText(input);
-        return new SyncReply.Current(regionTimeMillis, command, credit, nodes.isEmpty() ? null : NodeList.parse(nodes));
+        return new SyncReply.Current(
+                regionTimeMillis, command, credit, nodes.isEmpty() ? null : NodeList.parseNodes(nodes));
     }
 
     private static String readNodeListText(ByteReader input) {

@@ -49,7 +49,8 @@ public final class PayloadWriter {
 
     public static void writeSyncRequest(ByteWriter output, SyncRequest request) {
         writeDeviceStatus(output, request.status());
-        output.writeByte((request.isPrimary() ? PayloadCodes.PRIMARY_FLAG : 0) | (request.isHeartbeat() ? PayloadCodes.HEARTBEAT_FLAG : 0))
+        output.writeByte((request.isPrimary() ? PayloadCodes.PRIMARY_FLAG : 0)
+                        | (request.isHeartbeat() ? PayloadCodes.HEARTBEAT_FLAG : 0))
                 .writeVarint(request.roundTripMillis())
                 .writeVarint(request.bufferedReadingCount())
                 .writeBigEndian(request.nodeListVersion(), Integer.BYTES)

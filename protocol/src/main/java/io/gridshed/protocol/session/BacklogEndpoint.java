@@ -42,7 +42,7 @@ public final class BacklogEndpoint {
         if (kidContext == null) {
             return Rejection.NO_SESSION;
         }
-        IdContext idContext = IdContext.parse(kidContext);
+        IdContext idContext = IdContext.parseBytes(kidContext);
         OscoreContext context = codec.deriveContext(header.getDeviceIndex(), idContext, SessionFormat.BACKLOG_SALT);
         if (context == null) {
             return Rejection.NO_SESSION;
@@ -53,7 +53,9 @@ public final class BacklogEndpoint {
         }
         return inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)
                 ? new BacklogUpload(
-                        header.createHandle(idContext.serverNonce()), ReadingChunk.parse(inner.openPayload()), context)
+                        header.createHandle(idContext.serverNonce()),
+                        ReadingChunk.parseChunk(inner.openPayload()),
+                        context)
                 : Rejection.MALFORMED;
     }
 

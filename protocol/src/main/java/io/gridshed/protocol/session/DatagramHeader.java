@@ -31,7 +31,7 @@ public final class DatagramHeader {
     private int deviceIndex;
     private String deviceId = "";
 
-    public Kind parse(byte[] array, int offset, int length) {
+    public Kind parseDatagram(byte[] array, int offset, int length) {
         try {
             message.parseDatagram(array, offset, length);
             kind = message.hasOscoreOption() ? parseProtected() : parseHello();
@@ -42,7 +42,7 @@ public final class DatagramHeader {
     }
 
     private Kind parseProtected() {
-        option.parse(message);
+        option.parseOption(message);
         if (message.isRequest()) {
             deviceIndex = (int) option.getKid();
             boolean isValid = deviceIndex >= 0

@@ -63,7 +63,8 @@ public final class DeviceEndpoint {
     public DeviceSession openSession(
             byte[] deviceKey, Challenge challenge, int connectionId, int sessionNumber, long deviceNonce) {
         long nodeSenderId = SessionFormat.packNodeSenderId(packSessionName(connectionId, sessionNumber));
-        byte[] idContext = new IdContext(challenge.serverNonce(), challenge.tag(), nodeSenderId, deviceNonce).encode();
+        byte[] idContext =
+                new IdContext(challenge.serverNonce(), challenge.tag(), nodeSenderId, deviceNonce).encodeBytes();
         long deviceSenderId = SessionFormat.packDeviceSenderId(challenge.deviceIndex());
         return new DeviceSession(
                 deriver.deriveContext(deviceKey, SessionFormat.SESSION_SALT, idContext, deviceSenderId, nodeSenderId),
@@ -101,13 +102,13 @@ public final class DeviceEndpoint {
     public void writeConfirmation(FromNode.Push push, Confirmation confirmation, ByteWriter output) {
         OscoreContext context = push.session().context;
         Coap.writeHeader(
-                output.clear(),
+                output.clearBytes(),
                 Coap.TYPE_NON_CONFIRMABLE,
                 Coap.CODE_CHANGED,
                 (int) (context.commonIvHigh() - push.partialIv()),
                 push.token(),
                 SessionFormat.PUSH_TOKEN_LENGTH);
-        OscoreOption.write(output, 0, OscoreOption.NO_PARTIAL_IV, OscoreId.NONE, null);
+        OscoreOption.writeOption(output, 0, OscoreOption.NO_PARTIAL_IV, OscoreId.NONE, null);
         int plaintextOffset = output.getLength();
         output.writeByte(Coap.CODE_CHANGED).writeByte(Coap.PAYLOAD_MARKER);
         PayloadWriter.writeDeviceStatus(output, confirmation.status());
@@ -143,7 +144,7 @@ public final class DeviceEndpoint {
     private long parseSessionName(byte[] array, int offset, int length) {
         message.parseDatagram(array, offset, length);
         if (message.hasOscoreOption()) {
-            option.parse(message);
+            option.parseOption(message);
         }
         if (message.isResponse() && message.getTokenLength() == SessionFormat.DEVICE_TOKEN_LENGTH) {
             return message.getToken() >>> SessionFormat.TOKEN_COUNTER_BITS;
@@ -165,7 +166,7 @@ public final class DeviceEndpoint {
         }
         return switch (message.getCode()) {
             case Coap.CODE_CHANGED ->
-                new FromNode.HelloReply(sessionNumber, number, Challenge.read(message.openPayload()));
+                new FromNode.HelloReply(sessionNumber, number, Challenge.readChallenge(message.openPayload()));
             case Coap.CODE_NOT_FOUND -> new FromNode.UnknownDevice(sessionNumber, number);
             default -> null;
         };
@@ -223,7 +224,8 @@ public final class DeviceEndpoint {
         int messageId = (int) context.commonIvHigh() + requestNumber;
         writeRequestHeader(OscoreId.getValue(context.recipientId()), kind, requestNumber, messageId, output);
         boolean needsIdContext = kind == KIND_BACKLOG || !session.isEstablished();
-        OscoreOption.write(output, 0, requestNumber, context.senderId(), needsIdContext ? session.idContext : null);
+        OscoreOption.writeOption(
+                output, 0, requestNumber, context.senderId(), needsIdContext ? session.idContext : null);
         int plaintextOffset = output.getLength();
         byte[] path = kind == KIND_SYNC ? SessionFormat.SYNC_PATH : SessionFormat.READINGS_PATH;
         Coap.writePathAndMarker(output.writeByte(Coap.CODE_POST), path);
@@ -233,7 +235,7 @@ public final class DeviceEndpoint {
     private static void writeRequestHeader(long sessionName, int kind, int number, int messageId, ByteWriter output) {
         long token = sessionName << SessionFormat.TOKEN_COUNTER_BITS | (long) kind << KIND_SHIFT | number;
         Coap.writeHeader(
-                output.clear(),
+                output.clearBytes(),
                 Coap.TYPE_NON_CONFIRMABLE,
                 Coap.CODE_POST,
                 messageId,

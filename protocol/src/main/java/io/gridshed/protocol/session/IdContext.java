@@ -11,11 +11,11 @@ import io.gridshed.protocol.wire.MalformedMessageException;
 record IdContext(int serverNonce, long tag, long nodeSenderId, long deviceNonce) {
     static final int LENGTH = Challenge.SERVER_NONCE_LENGTH + SessionFormat.NODE_SENDER_ID_LENGTH + 2 * Long.BYTES;
 
-    static IdContext parse(byte[] bytes) {
+    static IdContext parseBytes(byte[] bytes) {
         if (bytes.length != LENGTH) {
             throw new MalformedMessageException("kid context length=" + bytes.length + " is not " + LENGTH);
         }
-        var input = new ByteReader().reset(bytes);
+        var input = new ByteReader().openRange(bytes);
         return new IdContext(
                 (int) input.readBigEndian(Challenge.SERVER_NONCE_LENGTH),
                 input.readBigEndian(Long.BYTES),
@@ -23,7 +23,7 @@ record IdContext(int serverNonce, long tag, long nodeSenderId, long deviceNonce)
                 input.readBigEndian(Long.BYTES));
     }
 
-    byte[] encode() {
+    byte[] encodeBytes() {
         return new ByteWriter(LENGTH)
                 .writeBigEndian(serverNonce, Challenge.SERVER_NONCE_LENGTH)
                 .writeBigEndian(tag, Long.BYTES)

@@ -41,7 +41,7 @@ final class NodeCodec {
                 : deriver.deriveContext(
                         key,
                         salt,
-                        idContext.encode(),
+                        idContext.encodeBytes(),
                         idContext.nodeSenderId(),
                         SessionFormat.packDeviceSenderId(deviceIndex));
     }
@@ -49,13 +49,13 @@ final class NodeCodec {
     /** Starts a protected reply, up to its payload. Returns the offset of the plaintext. */
     static int beginReply(ByteWriter output, RequestHandle handle, OscoreContext context, long partialIv) {
         Coap.writeHeader(
-                output.clear(),
+                output.clearBytes(),
                 selectReplyType(handle.isConfirmable()),
                 Coap.CODE_CHANGED,
                 handle.isConfirmable() ? handle.messageId() : selectMessageId(context, partialIv),
                 handle.token(),
                 handle.tokenLength());
-        OscoreOption.write(output, 0, partialIv, OscoreId.NONE, null);
+        OscoreOption.writeOption(output, 0, partialIv, OscoreId.NONE, null);
         int plaintextOffset = output.getLength();
         output.writeByte(Coap.CODE_CHANGED).writeByte(Coap.PAYLOAD_MARKER);
         return plaintextOffset;
@@ -65,7 +65,7 @@ final class NodeCodec {
     static void writeUnprotectedReply(ByteWriter output, CoapMessage request, int code) {
         int type = selectReplyType(request.getType() == Coap.TYPE_CONFIRMABLE);
         Coap.writeHeader(
-                output.clear(), type, code, request.getMessageId(), request.getToken(), request.getTokenLength());
+                output.clearBytes(), type, code, request.getMessageId(), request.getToken(), request.getTokenLength());
     }
 
     /**

@@ -43,7 +43,7 @@ public final class NodeEndpoint {
         }
         NodeCodec.writeUnprotectedReply(output, hello.message, Coap.CODE_CHANGED);
         output.writeByte(Coap.PAYLOAD_MARKER);
-        new Challenge(deviceIndex, serverNonce, codec.computeTag(deviceIndex, serverNonce)).write(output);
+        new Challenge(deviceIndex, serverNonce, codec.computeTag(deviceIndex, serverNonce)).writeChallenge(output);
     }
 
     /**
@@ -76,7 +76,7 @@ public final class NodeEndpoint {
     private FromDevice verifyRequest(DatagramHeader header, int slot) {
         long partialIv = header.option.getPartialIv();
         byte[] kidContext = header.option.copyKidContext();
-        IdContext idContext = kidContext == null ? null : IdContext.parse(kidContext);
+        IdContext idContext = kidContext == null ? null : IdContext.parseBytes(kidContext);
         int lastServerNonce = sessions.getServerNonce(slot);
         int serverNonce = idContext == null ? lastServerNonce : idContext.serverNonce();
         OscoreContext context = null;
@@ -108,7 +108,8 @@ public final class NodeEndpoint {
                     ReplayWindow.isHighest(window, partialIv));
         }
         if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)) {
-            return new FromDevice.Upload(header.createHandle(serverNonce), ReadingChunk.parse(inner.openPayload()));
+            return new FromDevice.Upload(
+                    header.createHandle(serverNonce), ReadingChunk.parseChunk(inner.openPayload()));
         }
         return Rejection.MALFORMED;
     }
@@ -143,13 +144,13 @@ public final class NodeEndpoint {
         OscoreContext context = sessions.loadContext(slot, deviceIndex);
         int partialIv = sessions.takePartialIv(slot);
         Coap.writeHeader(
-                output.clear(),
+                output.clearBytes(),
                 Coap.TYPE_NON_CONFIRMABLE,
                 Coap.CODE_POST,
                 NodeCodec.selectMessageId(context, partialIv),
                 (long) deviceIndex << SessionFormat.TOKEN_COUNTER_BITS | partialIv,
                 SessionFormat.PUSH_TOKEN_LENGTH);
-        OscoreOption.write(output, 0, partialIv, context.senderId(), null);
+        OscoreOption.writeOption(output, 0, partialIv, context.senderId(), null);
         int plaintextOffset = output.getLength();
         Coap.writePathAndMarker(output.writeByte(Coap.CODE_PUT), SessionFormat.DESIRED_PATH);
         PayloadWriter.writeCommand(output, command);

@@ -13,15 +13,15 @@ public final class ByteReader {
     private int limit;
 
     /** Points this reader at a range, which it does not copy. */
-    public ByteReader reset(byte[] array, int offset, int length) {
+    public ByteReader openRange(byte[] array, int offset, int length) {
         this.array = array;
         this.position = offset;
         this.limit = offset + length;
         return this;
     }
 
-    public ByteReader reset(byte[] array) {
-        return reset(array, 0, array.length);
+    public ByteReader openRange(byte[] array) {
+        return openRange(array, 0, array.length);
     }
 
     public byte[] getArray() {

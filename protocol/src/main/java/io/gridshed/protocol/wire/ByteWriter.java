@@ -29,7 +29,7 @@ public final class ByteWriter {
         return this;
     }
 
-    public ByteWriter clear() {
+    public ByteWriter clearBytes() {
         return setLength(0);
     }
 

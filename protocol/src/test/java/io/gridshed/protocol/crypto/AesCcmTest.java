@@ -32,12 +32,12 @@ class AesCcmTest {
             byte[] data = random.drawBytes(offset + expected.length);
             System.arraycopy(plaintext, 0, data, offset, length);
             setParameters(key, nonce, associatedData);
-            ccm.encrypt(data, offset, length);
+            ccm.encryptInPlace(data, offset, length);
 
             assertThat(Arrays.copyOfRange(data, offset, data.length))
                     .as("length=%d", length)
                     .isEqualTo(expected);
-            assertThat(ccm.decrypt(data, offset, length)).isTrue();
+            assertThat(ccm.decryptInPlace(data, offset, length)).isTrue();
             assertThat(Arrays.copyOfRange(data, offset, offset + length)).isEqualTo(plaintext);
         }
     }
@@ -50,12 +50,12 @@ class AesCcmTest {
         byte[] associatedData = random.drawBytes(23);
         byte[] ciphertext = random.drawBytes(35 + AesCcm.TAG_LENGTH);
         setParameters(key, nonce, associatedData);
-        ccm.encrypt(ciphertext, 0, 35);
+        ccm.encryptInPlace(ciphertext, 0, 35);
         for (byte[] input : List.of(key, nonce, associatedData, ciphertext)) {
             for (int bit = 0; bit < input.length * 8; bit++) {
                 input[bit / 8] ^= (byte) (1 << (bit % 8));
                 setParameters(key, nonce, associatedData);
-                assertThat(ccm.decrypt(ciphertext.clone(), 0, 35)).isFalse();
+                assertThat(ccm.decryptInPlace(ciphertext.clone(), 0, 35)).isFalse();
                 input[bit / 8] ^= (byte) (1 << (bit % 8));
             }
         }

@@ -10,23 +10,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeListTest {
-    private static final NodeList THREE_NODES = NodeList.parse("c:4/5/6 a:4/5/6 b:4/5/6");
+    private static final NodeList THREE_NODES = NodeList.parseNodes("c:4/5/6 a:4/5/6 b:4/5/6");
 
     @Test
     void hasVersionThatIgnoresOrder() {
-        assertThat(NodeList.parse("a:4/5/6  b:4/5/6 c:4/5/6").getVersion()).isEqualTo(THREE_NODES.getVersion());
-        assertThat(NodeList.parse("a:4/5/6 b:4/5/6").getVersion()).isNotEqualTo(THREE_NODES.getVersion());
+        assertThat(NodeList.parseNodes("a:4/5/6  b:4/5/6 c:4/5/6").getVersion()).isEqualTo(THREE_NODES.getVersion());
+        assertThat(NodeList.parseNodes("a:4/5/6 b:4/5/6").getVersion()).isNotEqualTo(THREE_NODES.getVersion());
     }
 
     @Test
     void parsesIpv6Address() {
-        assertThat(NodeAddress.parse("2001:db8::1:4/5/6")).isEqualTo(new NodeAddress("2001:db8::1", 4, 5, 6));
+        assertThat(NodeAddress.parseAddress("2001:db8::1:4/5/6")).isEqualTo(new NodeAddress("2001:db8::1", 4, 5, 6));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "a", "a:4", "a:4/5/0", "a:4/5/70000", ":4/5/6", "4/5/6"})
     void refusesMalformedAddress(String text) {
-        assertThatIllegalArgumentException().isThrownBy(() -> NodeList.parse(text));
+        assertThatIllegalArgumentException().isThrownBy(() -> NodeList.parseNodes(text));
     }
 
     @Test
@@ -46,7 +46,7 @@ class NodeListTest {
 
     @Test
     void movesOnlyTheDevicesThatPreferAnAddedNode() {
-        NodeList fourNodes = NodeList.parse(THREE_NODES + " d:4/5/6");
+        NodeList fourNodes = NodeList.parseNodes(THREE_NODES + " d:4/5/6");
         for (int index = 0; index < 1000; index++) {
             String deviceId = "d" + index;
             int rank = fourNodes.getRankedNode(deviceId, 0).host().equals("d") ? 1 : 0;

@@ -24,7 +24,7 @@ class ReadingChunkTest {
         List<Reading> readings = new RandomMessages(seed).drawReadings();
         List<Reading> decoded = new ArrayList<>();
         for (ReadingChunk chunk : ReadingChunk.encodeAll(300, readings)) {
-            ReadingChunk parsed = ReadingChunk.parse(new ByteReader().reset(chunk.getEncoded()));
+            ReadingChunk parsed = ReadingChunk.parseChunk(new ByteReader().openRange(chunk.getEncoded()));
             decoded.addAll(parsed.toReadings());
             assertThat(parsed.getEndMillis()).isEqualTo(decoded.getLast().intervalStartMillis() + 300_000);
         }
@@ -66,7 +66,7 @@ class ReadingChunkTest {
         for (int attempt = 0; attempt < 20; attempt++) {
             ReadingChunk chunk;
             try {
-                chunk = ReadingChunk.parse(new ByteReader().reset(random.corruptBytes(encoded)));
+                chunk = ReadingChunk.parseChunk(new ByteReader().openRange(random.corruptBytes(encoded)));
             } catch (MalformedMessageException _) {
                 continue;
             }
@@ -90,8 +90,8 @@ class ReadingChunkTest {
     013c00018080808020, exceeds 32 bits
     """)
     void refusesMalformedChunk(String hex, String expectedText) {
-        var reader = new ByteReader().reset(HexFormat.of().parseHex(hex));
-        assertThatThrownBy(() -> ReadingChunk.parse(reader))
+        var reader = new ByteReader().openRange(HexFormat.of().parseHex(hex));
+        assertThatThrownBy(() -> ReadingChunk.parseChunk(reader))
                 .isInstanceOf(MalformedMessageException.class)
                 .hasMessageContaining(expectedText);
     }

@@ -26,7 +26,8 @@ class MqttBindingTest {
         SyncRequest request = random.drawSyncRequest();
         var primaryRequest = new SyncRequest(
                 request.status(),
-                true, false,
+                true,
+                false,
                 request.roundTripMillis(),
                 request.bufferedReadingCount(),
                 request.nodeListVersion(),

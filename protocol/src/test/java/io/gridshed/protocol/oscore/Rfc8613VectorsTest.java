@@ -69,7 +69,7 @@ class Rfc8613VectorsTest {
         Coap.writeHeader(output, Coap.TYPE_CONFIRMABLE, Coap.CODE_POST, messageId, token, 4);
         Coap.writeOptionHeader(output, Coap.OPTION_URI_HOST, 9);
         output.writeBytes("localhost".getBytes(UTF_8));
-        OscoreOption.write(
+        OscoreOption.writeOption(
                 output, Coap.OPTION_URI_HOST, REQUEST_PARTIAL_IV, client.senderId(), parseOptional(idContext));
         int plaintextOffset = output.getLength();
         cipher.protectRequest(
@@ -91,7 +91,7 @@ class Rfc8613VectorsTest {
     """)
     void protectsAndVerifiesResponse(String section, long partialIv, String expected) {
         Coap.writeHeader(output, Coap.TYPE_ACKNOWLEDGEMENT, Coap.CODE_CHANGED, 0x5d1f, 0x3974, 4);
-        OscoreOption.write(output, 0, partialIv, OscoreId.NONE, null);
+        OscoreOption.writeOption(output, 0, partialIv, OscoreId.NONE, null);
         int plaintextOffset = output.getLength();
         output.writeBytes(HEX.parseHex(RESPONSE_PLAINTEXT));
         cipher.protectResponse(
@@ -111,7 +111,7 @@ class Rfc8613VectorsTest {
     private void parseMessage(String hex) {
         byte[] datagram = HEX.parseHex(hex);
         message.parseDatagram(datagram, 0, datagram.length);
-        option.parse(message);
+        option.parseOption(message);
     }
 
     private static OscoreContext deriveContext(String salt, String idContext, String senderId, String recipientId) {

@@ -33,30 +33,30 @@ class PayloadCodecTest {
         byte[] syncReply = encodePayload(random.drawSyncReply(), PayloadWriter::writeSyncReply);
         byte[] uploadReply = encodePayload(random.drawUploadReply(), PayloadWriter::writeUploadReply);
 
-        assertThatThrownBy(() -> PayloadReader.readUploadReply(new ByteReader().reset(syncReply)))
+        assertThatThrownBy(() -> PayloadReader.readUploadReply(new ByteReader().openRange(syncReply)))
                 .isInstanceOf(MalformedMessageException.class);
-        assertThatThrownBy(() -> PayloadReader.readSyncReply(new ByteReader().reset(uploadReply)))
+        assertThatThrownBy(() -> PayloadReader.readSyncReply(new ByteReader().openRange(uploadReply)))
                 .isInstanceOf(MalformedMessageException.class);
     }
 
     @Test
     void refusesVarintOverSixtyFourBits() {
-        var reader = new ByteReader().reset(HexFormat.of().parseHex("ffffffffffffffffff02"));
+        var reader = new ByteReader().openRange(HexFormat.of().parseHex("ffffffffffffffffff02"));
         assertThatThrownBy(reader::readVarint).hasMessageContaining("exceeds 64 bits");
     }
 
     private static <T> void checkCodec(
             RandomMessages random, T message, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
         byte[] encoded = encodePayload(message, writer);
-        assertThat(reader.apply(new ByteReader().reset(encoded))).isEqualTo(message);
-        assertThat(reader.apply(new ByteReader().reset(Arrays.copyOf(encoded, encoded.length + 3))))
+        assertThat(reader.apply(new ByteReader().openRange(encoded))).isEqualTo(message);
+        assertThat(reader.apply(new ByteReader().openRange(Arrays.copyOf(encoded, encoded.length + 3))))
                 .isEqualTo(message);
-        assertThatThrownBy(() -> reader.apply(new ByteReader().reset(encoded, 0, encoded.length - 1)))
+        assertThatThrownBy(() -> reader.apply(new ByteReader().openRange(encoded, 0, encoded.length - 1)))
                 .isInstanceOf(MalformedMessageException.class);
         for (int attempt = 0; attempt < 20; attempt++) {
             try {
-                T decoded = reader.apply(new ByteReader().reset(random.corruptBytes(encoded)));
-                assertThat(reader.apply(new ByteReader().reset(encodePayload(decoded, writer))))
+                T decoded = reader.apply(new ByteReader().openRange(random.corruptBytes(encoded)));
+                assertThat(reader.apply(new ByteReader().openRange(encodePayload(decoded, writer))))
                         .isEqualTo(decoded);
             } catch (MalformedMessageException e) {
                 assertThat(e).message().isNotBlank();

@@ -107,14 +107,14 @@ class CaliforniumInteroperabilityTest {
             assertThat(received.request()).isEqualTo(request);
             var reply = new SyncReply.Current(1000, random.drawCommand(), UploadCredit.NONE, null);
             sendToDevice(fixture.writeSyncReply(received, reply));
-            assertThat(PayloadReader.readSyncReply(new ByteReader().reset(awaitPayload(sync))))
+            assertThat(PayloadReader.readSyncReply(new ByteReader().openRange(awaitPayload(sync))))
                     .isEqualTo(reply);
         }
 
         Command command = random.drawCommand();
         sendToDevice(fixture.writePush(command));
         assertThat(PayloadReader.readCommand(
-                        new ByteReader().reset(pushedPayload.get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))))
+                        new ByteReader().openRange(pushedPayload.get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))))
                 .isEqualTo(command);
         assertThat(((FromDevice.PushResponse) fixture.verifyAtNode(receiveAtNode()))
                         .confirmation()
@@ -128,7 +128,7 @@ class CaliforniumInteroperabilityTest {
         assertThat(current.chunk()).isEqualTo(chunk);
         fixture.node.writeUploadReply(current.handle(), DEVICE_INDEX, stored, fixture.output);
         sendToDevice(fixture.output.toByteArray());
-        assertThat(PayloadReader.readUploadReply(new ByteReader().reset(awaitPayload(upload))))
+        assertThat(PayloadReader.readUploadReply(new ByteReader().openRange(awaitPayload(upload))))
                 .isEqualTo(stored);
 
         // Both contexts have the same IDs, so Californium needs a second database and endpoint for the backlog.
@@ -139,7 +139,7 @@ class CaliforniumInteroperabilityTest {
         assertThat(backlog.chunk()).isEqualTo(chunk);
         fixture.backlog.writeUploadReply(backlog, stored, fixture.output);
         sendToDevice(fixture.output.toByteArray());
-        assertThat(PayloadReader.readUploadReply(new ByteReader().reset(awaitPayload(backlogUpload))))
+        assertThat(PayloadReader.readUploadReply(new ByteReader().openRange(awaitPayload(backlogUpload))))
                 .isEqualTo(stored);
     }
 

@@ -46,7 +46,7 @@ final class FuzzSession {
         node = new NodeEndpoint(secret, sessions, _ -> SessionFixture.DEVICE_KEY);
         backlog = new BacklogEndpoint(secret, _ -> SessionFixture.DEVICE_KEY);
         hello = writeDatagram(() -> DeviceEndpoint.writeHello("d", 1, 1, 1, output));
-        header.parse(hello, 0, hello.length);
+        header.parseDatagram(hello, 0, hello.length);
         challenge = writeDatagram(() -> node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output));
         var reply = (FromNode.HelloReply) device.decodeDatagram(challenge, 0, challenge.length, _ -> null);
         session = device.openSession(SessionFixture.DEVICE_KEY, reply.challenge(), 1, 1, 1);
@@ -56,8 +56,8 @@ final class FuzzSession {
 
     /** Handles a datagram as both ports do, and checks that no answer to an unauthenticated one is longer than it. */
     void receiveAtNode(byte[] datagram) {
-        output.clear();
-        if (header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
+        output.clearBytes();
+        if (header.parseDatagram(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
             node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output);
         } else if (List.of(node.verifyDatagram(header, DEVICE_INDEX), backlog.verifyDatagram(header))
                 .contains(FromDevice.Rejection.NO_SESSION)) {
@@ -85,7 +85,7 @@ final class FuzzSession {
             case 1 -> {
                 int requestNumber = device.writeBacklogUpload(session, SessionFixture.DEVICE_KEY, CHUNK, output);
                 cipher.protectRequest(session.backlogContext, requestNumber, output, replacePlaintext(plaintext));
-                header.parse(output.toByteArray(), 0, output.getLength());
+                header.parseDatagram(output.toByteArray(), 0, output.getLength());
                 yield backlog.verifyDatagram(header);
             }
             default -> {
@@ -199,7 +199,7 @@ final class FuzzSession {
     }
 
     private FromDevice verifyAtNode(byte[] datagram) {
-        header.parse(datagram, 0, datagram.length);
+        header.parseDatagram(datagram, 0, datagram.length);
         return node.verifyDatagram(header, DEVICE_INDEX);
     }
 }

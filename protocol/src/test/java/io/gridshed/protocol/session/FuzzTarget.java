@@ -76,12 +76,12 @@ enum FuzzTarget {
     READING_CHUNK {
         @Override
         Consumer<byte[]> createParser() {
-            return input -> tryParse(() -> ReadingChunk.parse(input, 0, input.length))
+            return input -> tryParse(() -> ReadingChunk.parseChunk(input, 0, input.length))
                     .ifPresent(chunk -> checkEqual(
                             chunk.toReadings(),
                             ReadingChunk.encodeAll(chunk.getIntervalSeconds(), chunk.toReadings()).stream()
-                                    .flatMap(
-                                            part -> ReadingChunk.parse(part.getEncoded(), 0, part.getEncoded().length)
+                                    .flatMap(part ->
+                                            ReadingChunk.parseChunk(part.getEncoded(), 0, part.getEncoded().length)
                                                     .toReadings()
                                                     .stream())
                                     .toList()));

@@ -39,12 +39,18 @@ import org.junit.jupiter.api.Test;
 /** Keeps the examples in docs/device-protocol.md equal to what the code produces. */
 class ProtocolDocumentTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
-    private static final NodeList NODES =
-            NodeList.parse("n1.example.net:7004/7005/7006 n2.example.net:7004/7005/7006 n3.example.net:7004/7005/7006");
+    private static final NodeList NODES = NodeList.parseNodes(
+            "n1.example.net:7004/7005/7006 n2.example.net:7004/7005/7006 n3.example.net:7004/7005/7006");
     private static final SequenceNumber IDLE = new SequenceNumber(1, 4);
     private static final SequenceNumber CURTAILED = new SequenceNumber(1, 9);
     private static final SyncRequest REQUEST = new SyncRequest(
-            new DeviceStatus(IDLE, false, false, 0, 3_600_000, 60_000, 1500), true, false, 80, 2, NODES.getVersion(), 0);
+            new DeviceStatus(IDLE, false, false, 0, 3_600_000, 60_000, 1500),
+            true,
+            false,
+            80,
+            2,
+            NODES.getVersion(),
+            0);
     private static final SyncReply REPLY = new SyncReply.Current(
             NOW_MILLIS, new Command(DesiredState.createIdle(IDLE), NOW_MILLIS + 10_000), UploadCredit.NONE, null);
     private static final Command COMMAND = new Command(

@@ -81,7 +81,7 @@ public final class SessionBenchmark {
         for (int position = 0; position < sessions.length; position++) {
             int index = deviceIndexes[position];
             DeviceEndpoint.writeHello("device-" + index, index, 0, 0, output);
-            header.parse(output.getArray(), 0, output.getLength());
+            header.parseDatagram(output.getArray(), 0, output.getLength());
             node.writeChallenge(header, index, index, output);
             var reply =
                     (FromNode.HelloReply) device.decodeDatagram(output.getArray(), 0, output.getLength(), _ -> null);
@@ -146,7 +146,7 @@ public final class SessionBenchmark {
     }
 
     private void verifyAtNode(int position) {
-        header.parse(datagrams[position], 0, lengths[position]);
+        header.parseDatagram(datagrams[position], 0, lengths[position]);
         results[position] = node.verifyDatagram(header, header.getDeviceIndex());
     }
 

@@ -44,7 +44,7 @@ final class SessionFixture {
     }
 
     byte[] answerHello(byte[] hello) {
-        assertThat(header.parse(hello, 0, hello.length)).isEqualTo(DatagramHeader.Kind.HELLO);
+        assertThat(header.parseDatagram(hello, 0, hello.length)).isEqualTo(DatagramHeader.Kind.HELLO);
         node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output);
         return output.toByteArray();
     }
@@ -92,12 +92,12 @@ final class SessionFixture {
     }
 
     FromDevice verifyAtNode(byte[] datagram) {
-        header.parse(datagram, 0, datagram.length);
+        header.parseDatagram(datagram, 0, datagram.length);
         return node.verifyDatagram(header, header.getDeviceIndex());
     }
 
     FromDevice verifyAtBacklogPort(byte[] datagram) {
-        header.parse(datagram, 0, datagram.length);
+        header.parseDatagram(datagram, 0, datagram.length);
         return backlog.verifyDatagram(header);
     }
 

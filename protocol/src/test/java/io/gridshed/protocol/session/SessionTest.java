@@ -90,7 +90,7 @@ class SessionTest {
         assertThat(fixture.answerHello(hello)).hasSizeLessThanOrEqualTo(hello.length);
         for (int attempt = 0; attempt < 30; attempt++) {
             byte[] datagram = messages.corruptBytes(hello);
-            if (fixture.header.parse(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
+            if (fixture.header.parseDatagram(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
                 byte[] challenge = fixture.answerHello(datagram);
                 assertThat(challenge).hasSizeLessThanOrEqualTo(datagram.length);
                 assertThat(
@@ -105,7 +105,7 @@ class SessionTest {
     @Test
     void ignoresHelloWithoutPadding() {
         byte[] hello = fixture.writeHello("d");
-        assertThat(fixture.header.parse(hello, 0, hello.length - 1)).isEqualTo(DatagramHeader.Kind.INVALID);
+        assertThat(fixture.header.parseDatagram(hello, 0, hello.length - 1)).isEqualTo(DatagramHeader.Kind.INVALID);
     }
 
     @Test

@@ -49,13 +49,13 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Binds the ports and starts serving. Devices are told "unavailable" until {@code control} completes barriers. */
-    public static Gateway start(
+    public static Gateway startGateway(
             NodeContext context, ControlPlane control, DeviceObservations observations, ReadingSink readingSink)
             throws IOException {
-        return start(context, control, observations, readingSink, SocketProvider.getDefault());
+        return startGateway(context, control, observations, readingSink, SocketProvider.getDefault());
     }
 
-    static Gateway start(
+    static Gateway startGateway(
             NodeContext context,
             ControlPlane control,
             DeviceObservations observations,
@@ -73,7 +73,7 @@ public final class Gateway implements AutoCloseable {
                 .map(peer -> context.channels().getChannel(peer.id()))
                 .toList();
         var publisher = new DigestPublisher(node.site(), node.id(), peers);
-        GatewayCore core = GatewayCore.create(
+        GatewayCore core = GatewayCore.createCore(
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
                 Runtime.getRuntime().availableProcessors(),
                 new GatewayDependencies(
@@ -84,7 +84,7 @@ public final class Gateway implements AutoCloseable {
                         node.site(),
                         nodeLists,
                         publisher::publishDigest));
-        MqttTransport mqttTransport = MqttTransport.start(
+        MqttTransport mqttTransport = MqttTransport.startTransport(
                 core,
                 deviceSecret,
                 node.getBindAddress(NodePort.MQTT),
@@ -93,7 +93,7 @@ public final class Gateway implements AutoCloseable {
                 provider);
         UdpTransport udpTransport;
         try {
-            udpTransport = UdpTransport.start(
+            udpTransport = UdpTransport.startTransport(
                     core,
                     deviceSecret,
                     node.getBindAddress(NodePort.DEVICE_UDP),

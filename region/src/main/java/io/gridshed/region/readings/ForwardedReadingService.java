@@ -42,7 +42,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
         var batch = new ReadingBatch();
         for (int chunkIndex = 0; chunkIndex < request.getChunksCount(); chunkIndex++) {
             ForwardedReadings.Chunk forwarded = request.getChunks(chunkIndex);
-            ReadingChunk chunk = ReadingChunk.parse(
+            ReadingChunk chunk = ReadingChunk.parseChunk(
                     forwarded.getEncoded().toByteArray(),
                     0,
                     forwarded.getEncoded().size());

@@ -88,7 +88,7 @@ public final class OwnerRoutingSink implements ReadingSink {
         var cursor = new ReadingCursor();
         boolean[] isFound = {false};
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= precedesAdoption(
-                deviceIndex, cursor.reset(bytes, offset, length).getFirstIntervalStartMillis()));
+                deviceIndex, cursor.openChunk(bytes, offset, length).getFirstIntervalStartMillis()));
         return isFound[0];
     }
 
@@ -100,7 +100,7 @@ public final class OwnerRoutingSink implements ReadingSink {
     private ListMultimap<String, ReadingBatch> splitByRegion(ReadingBatch batch) {
         ListMultimap<String, ReadingBatch> parts = ArrayListMultimap.create();
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
-            ReadingChunk chunk = ReadingChunk.parse(bytes, offset, length);
+            ReadingChunk chunk = ReadingChunk.parseChunk(bytes, offset, length);
             if (!precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis())) {
                 addChunk(parts.get(LOCAL_REGION), deviceIndex, chunk);
                 return;
@@ -128,7 +128,8 @@ public final class OwnerRoutingSink implements ReadingSink {
                 .setDestinationRegion(region)
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
         batch.forEachChunk((_, bytes, offset, length) -> entry.setEndMillis(Math.max(
-                entry.getEndMillis(), ReadingChunk.parse(bytes, offset, length).getEndMillis())));
+                entry.getEndMillis(),
+                ReadingChunk.parseChunk(bytes, offset, length).getEndMillis())));
         return log.appendEntry(
                 ReadingsStateMachine.createEntry().setAddToOutbox(entry).build().toByteArray());
     }

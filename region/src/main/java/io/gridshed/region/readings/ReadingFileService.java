@@ -67,7 +67,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         var batch = new ReadingBatch();
         for (ReadingFileBatch.Run run : request.getRunsList()) {
             byte[] encoded = run.getChunk().toByteArray();
-            ReadingChunk chunk = ReadingChunk.parse(encoded, 0, encoded.length);
+            ReadingChunk chunk = ReadingChunk.parseChunk(encoded, 0, encoded.length);
             int deviceIndex = registry.findDeviceIndex(run.getDeviceId());
             long intervalMillis = chunk.getIntervalSeconds() * 1000L;
             for (int offset = 0; offset < chunk.getReadingCount(); offset++) {

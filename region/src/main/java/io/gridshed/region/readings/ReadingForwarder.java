@@ -82,7 +82,8 @@ public final class ReadingForwarder {
                             .setEncoded(ByteString.copyFrom(bytes, offset, length))
                             .setAdoptionMillis(registry.getNextAdoptionMillis(
                                     deviceIndex,
-                                    ReadingChunk.parse(bytes, offset, length).getLastIntervalStartMillis())));
+                                    ReadingChunk.parseChunk(bytes, offset, length)
+                                            .getLastIntervalStartMillis())));
         }
         ForwardingReply reply = destination.apply(request.build());
 
@@ -92,7 +93,7 @@ public final class ReadingForwarder {
             ForwardedReadings.Chunk chunk = request.getChunks(chunkIndex);
             undeliverable.addChunk(
                     registry.findDeviceIndex(chunk.getDeviceId()),
-                    ReadingChunk.parse(
+                    ReadingChunk.parseChunk(
                             chunk.getEncoded().toByteArray(),
                             0,
                             chunk.getEncoded().size()));

@@ -68,7 +68,7 @@ public record ReadingValidator(
         Map<Integer, Integer> limits = new HashMap<>();
         var cursor = new ReadingCursor();
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
-            cursor.reset(bytes, offset, length);
+            cursor.openChunk(bytes, offset, length);
             checkArgument(
                     grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
                     "A chunk of deviceIndex=%s is not on the grid of intervalSeconds=%s",

@@ -183,7 +183,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         LongSet addedRanges = new LongOpenHashSet();
         var cursor = new ReadingCursor();
         ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
-            cursor.reset(bytes, offset, length);
+            cursor.openChunk(bytes, offset, length);
             long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
             checkArgument(
                     grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),

@@ -46,7 +46,7 @@ final class LoopbackCell implements AutoCloseable {
         var observations = new DeviceObservations();
         Gateway gateway;
         try {
-            gateway = Gateway.start(context, log.addReplica(Runnable::run), observations, readings, provider);
+            gateway = Gateway.startGateway(context, log.addReplica(Runnable::run), observations, readings, provider);
         } catch (IOException e) {
             context.close();
             throw e;

@@ -70,7 +70,7 @@ final class MemoryReadingSink implements ReadingSink {
         if (isFailing) {
             throw new IllegalStateException("The readings log is unavailable");
         }
-        batch.forEachChunk((deviceIndex, bytes, offset, length) -> ReadingChunk.parse(bytes, offset, length)
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> ReadingChunk.parseChunk(bytes, offset, length)
                 .toReadings()
                 .forEach(reading ->
                         readings.putIfAbsent(new ReadingKey(deviceIndex, reading.intervalStartMillis()), priority)));

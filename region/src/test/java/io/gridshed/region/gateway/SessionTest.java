@@ -8,6 +8,8 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.FromNode;
 import io.gridshed.region.gateway.SimulatedCell.Request;
 import io.gridshed.region.gateway.SimulatedCell.Transmission;
 import io.gridshed.region.gateway.shard.GatewayCore;
@@ -37,6 +39,49 @@ class SessionTest {
         cell.runFor(30_000);
 
         assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    void leavesHeartbeatsUnansweredWithoutNews() {
+        var largeCell = SimulatedCell.connectDevices(200, Map.of());
+
+        largeCell.runFor(200_000);
+
+        assertThat((double) largeCell.transmissions.size() / largeCell.requests.size())
+                .isBetween(0.2, 0.35);
+    }
+
+    @Test
+    void answersHeartbeatOfDeviceThatMissedItsState() {
+        cell.lossProbability = 1;
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(3000);
+        cell.transmissions.clear();
+        // New router mappings drop every push, so only a device's own request can make contact.
+        cell.devices.forEach(device -> cell.devicePorts.put(device.deviceIndex, 6000));
+        cell.lossProbability = 0;
+
+        cell.runFor(15_000);
+
+        assertThat(cell.transmissions.stream()
+                        .filter(sent -> sent.message() instanceof FromNode.SyncResponse && sent.isCurtailment())
+                        .map(Transmission::deviceIndex)
+                        .distinct())
+                .hasSize(DEVICE_COUNT);
+    }
+
+    @Test
+    void answersHeartbeatsAsUnavailableWhileCutOff() {
+        cell.nodes.forEach(node -> node.control.isCutOff = true);
+
+        cell.runFor(20_000);
+
+        assertThat(cell.transmissions.stream()
+                        .filter(sent -> sent.message() instanceof FromNode.SyncResponse response
+                                && response.reply() instanceof SyncReply.Unavailable)
+                        .map(Transmission::deviceIndex)
+                        .distinct())
+                .hasSize(DEVICE_COUNT);
     }
 
     @Test

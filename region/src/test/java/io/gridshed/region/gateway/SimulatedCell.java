@@ -189,7 +189,7 @@ final class SimulatedCell {
             this.nodeIndex = nodeIndex;
             control = log.addReplica(task -> clock.scheduleTask(barrierLatencyMillis, task));
             Map<String, NodeList> nodeLists = Map.of("north", NODE_LIST, "south", OTHER_NODE_LIST);
-            core = GatewayCore.create(
+            core = GatewayCore.createCore(
                     settings,
                     1,
                     new GatewayDependencies(

@@ -4,8 +4,7 @@ import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.DeviceAgent;
 import io.gridshed.agent.platform.DatagramOutput;
 import io.gridshed.agent.platform.DevicePlatform;
-import io.gridshed.agent.platform.DurableState;
-import io.gridshed.agent.platform.MemoryReadingBuffer;
+import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
@@ -13,14 +12,13 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.Reading;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The real agent on a constant load, with storage in memory. Its connection ID is its device index. */
-final class TestDevice implements DevicePlatform {
+final class TestDevice extends MemoryStorage implements DevicePlatform {
     static final int NORMAL_WATTS = 3000;
     static final int CURTAILED_WATTS = 500;
     static final int INTERVAL_SECONDS = 300;
@@ -31,10 +29,8 @@ final class TestDevice implements DevicePlatform {
     DeviceAgent agent;
     long appliedTimeMillis;
 
-    private final MemoryReadingBuffer buffer = new MemoryReadingBuffer(INTERVAL_SECONDS);
     private final AgentRuntime runtime;
     private final DatagramOutput output;
-    private DurableState durableState = DurableState.FACTORY_NEW;
     private boolean isCurtailed;
 
     TestDevice(
@@ -45,6 +41,7 @@ final class TestDevice implements DevicePlatform {
             NodeList nodeList,
             DatagramOutput output,
             long nowMillis) {
+        super(INTERVAL_SECONDS);
         this.deviceIndex = deviceIndex;
         this.runtime = runtime;
         this.output = output;
@@ -64,7 +61,7 @@ final class TestDevice implements DevicePlatform {
         long intervalMillis = INTERVAL_SECONDS * 1000L;
         long firstInterval = regionTimeMillis / intervalMillis - readingCount;
         for (int index = 0; index < readingCount; index++) {
-            buffer.appendReading(
+            appendReading(
                     new Reading((firstInterval + index) * intervalMillis, index * 997 % 5000, 0, SequenceNumber.ZERO));
         }
     }
@@ -90,16 +87,6 @@ final class TestDevice implements DevicePlatform {
     }
 
     @Override
-    public DurableState loadState() {
-        return durableState;
-    }
-
-    @Override
-    public void storeState(DurableState state) {
-        durableState = state;
-    }
-
-    @Override
     public void onStateApplied(long nowMillis, DesiredState state) {
         appliedTimeMillis = nowMillis;
     }
@@ -110,35 +97,15 @@ final class TestDevice implements DevicePlatform {
     }
 
     @Override
-    public long getRecordedUntilMillis() {
-        return buffer.getRecordedUntilMillis();
-    }
-
-    @Override
-    public void appendReading(Reading reading) {
-        buffer.appendReading(reading);
-    }
-
-    @Override
-    public int getBufferedReadingCount() {
-        return buffer.getBufferedReadingCount();
-    }
-
-    @Override
-    public ReadingChunk peekReadings(int maxReadingCount) {
-        return buffer.peekReadings(maxReadingCount);
-    }
-
-    @Override
     public void removeReadings(long firstIntervalStartMillis, int readingCount) {
         for (int index = 0; index < readingCount; index++) {
             acknowledgedIntervalStarts.add(firstIntervalStartMillis + index * 1000L * INTERVAL_SECONDS);
         }
-        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        super.removeReadings(firstIntervalStartMillis, readingCount);
     }
 
     @Override
     public void discardReadings(long firstIntervalStartMillis, int readingCount) {
-        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        super.removeReadings(firstIntervalStartMillis, readingCount);
     }
 }

@@ -31,7 +31,7 @@ final class GatewayDriver {
 
     GatewayDriver(SimulatedProcess process, GatewayDependencies dependencies, HomeNetwork homeNetwork) {
         this.process = process;
-        GatewayCore core = GatewayCore.create(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
+        GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
         workers.addAll(core.getShards());
         workers.addAll(core.getBacklogWorkers());
         Host host = process.getHost();

@@ -3,11 +3,9 @@ package io.gridshed.simulator.deterministic;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.agent.platform.DevicePlatform;
-import io.gridshed.agent.platform.DurableState;
-import io.gridshed.agent.platform.MemoryReadingBuffer;
+import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -25,7 +23,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What survives a device's reboot: its appliance, meter and storage. It writes the device's part of the history. */
-abstract class HomeHardware implements DevicePlatform {
+abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     static final int RATED_WATTS = 4000;
     private static final int CURTAILED_WATTS = 300;
 
@@ -33,11 +31,9 @@ abstract class HomeHardware implements DevicePlatform {
     final String deviceId;
 
     private final int normalWatts;
-    private final MemoryReadingBuffer buffer = new MemoryReadingBuffer(SimulationParameters.READING_INTERVAL_SECONDS);
     private final NavigableMap<Long, Reading> unacknowledgedReadings = new TreeMap<>();
     private final List<Reading> acknowledgedReadings = new ArrayList<>();
     private final ByteWriter commandBuffer = new ByteWriter(PayloadWriter.MAX_DESIRED_STATE_LENGTH);
-    private DurableState durableState = DurableState.FACTORY_NEW;
     private DesiredState appliedState = DesiredState.createIdle(SequenceNumber.ZERO);
     private @Nullable DesiredState runningCurtailment;
     private long energyMillijoules;
@@ -45,6 +41,7 @@ abstract class HomeHardware implements DevicePlatform {
 
     /** @param startMillis the device's clock at the start of the run */
     HomeHardware(SimulationContext context, String deviceId, long startMillis) {
+        super(SimulationParameters.READING_INTERVAL_SECONDS);
         this.context = context;
         this.deviceId = deviceId;
         meteredMillis = startMillis;
@@ -100,16 +97,6 @@ abstract class HomeHardware implements DevicePlatform {
     }
 
     @Override
-    public final DurableState loadState() {
-        return durableState;
-    }
-
-    @Override
-    public final void storeState(DurableState state) {
-        durableState = state;
-    }
-
-    @Override
     public final void onStateApplied(long nowMillis, DesiredState state) {
         context.observer()
                 .countCaseIf(
@@ -123,29 +110,14 @@ abstract class HomeHardware implements DevicePlatform {
     }
 
     @Override
-    public final long getRecordedUntilMillis() {
-        return buffer.getRecordedUntilMillis();
-    }
-
-    @Override
     public final void appendReading(Reading reading) {
-        buffer.appendReading(reading);
+        super.appendReading(reading);
         unacknowledgedReadings.put(reading.intervalStartMillis(), reading);
     }
 
     @Override
-    public final int getBufferedReadingCount() {
-        return buffer.getBufferedReadingCount();
-    }
-
-    @Override
-    public final ReadingChunk peekReadings(int maxReadingCount) {
-        return buffer.peekReadings(maxReadingCount);
-    }
-
-    @Override
     public final void removeReadings(long firstIntervalStartMillis, int readingCount) {
-        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        super.removeReadings(firstIntervalStartMillis, readingCount);
         int intervalSeconds = SimulationParameters.READING_INTERVAL_SECONDS;
         Collection<Reading> readings = unacknowledgedReadings
                 .subMap(firstIntervalStartMillis, firstIntervalStartMillis + 1000L * intervalSeconds * readingCount)
@@ -170,7 +142,7 @@ abstract class HomeHardware implements DevicePlatform {
     @Override
     public final void discardReadings(long firstIntervalStartMillis, int readingCount) {
         context.observer().reportViolation("device_id=" + deviceId + " was told to discard valid readings");
-        buffer.removeReadings(firstIntervalStartMillis, readingCount);
+        super.removeReadings(firstIntervalStartMillis, readingCount);
     }
 
     private void advanceMeter(long timeMillis) {

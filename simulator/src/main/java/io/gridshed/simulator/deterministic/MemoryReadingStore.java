@@ -51,8 +51,8 @@ final class MemoryReadingStore implements ReadingStore {
                 boolean isQueried = batch.logIndex() <= query.readingsIndex()
                         && deviceIndex >= query.firstDeviceIndex()
                         && deviceIndex < query.endDeviceIndex();
-                cursor.reset(bytes, offset, length);
-                while (isQueried && cursor.advance()) {
+                cursor.openChunk(bytes, offset, length);
+                while (isQueried && cursor.advanceReading()) {
                     long startMillis = cursor.getIntervalStartMillis();
                     if (startMillis >= query.startMillis() && startMillis < query.endMillis()) {
                         int intervalOffset =

@@ -10,7 +10,7 @@ package io.gridshed.simulator.fleet;
 public record EventTruth(long addedCount, int curtailedCount, double shedWatts) {
     public static final EventTruth NONE = new EventTruth(0, 0, 0);
 
-    public EventTruth plus(EventTruth other) {
+    public EventTruth addTruth(EventTruth other) {
         return new EventTruth(
                 addedCount + other.addedCount, curtailedCount + other.curtailedCount, shedWatts + other.shedWatts);
     }

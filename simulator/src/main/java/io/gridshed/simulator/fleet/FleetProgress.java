@@ -14,7 +14,7 @@ public record FleetProgress(int runningCount, int connectedCount, int historyUpl
         return connectedCount == runningCount && historyUploadedCount == runningCount;
     }
 
-    public FleetProgress plus(FleetProgress other) {
+    public FleetProgress addProgress(FleetProgress other) {
         return new FleetProgress(
                 runningCount + other.runningCount,
                 connectedCount + other.connectedCount,

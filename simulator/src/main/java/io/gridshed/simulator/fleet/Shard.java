@@ -12,7 +12,7 @@ public record Shard(int index, int count) {
     }
 
     /** Parses {@code I/N}. */
-    public static Shard parse(String text) {
+    public static Shard parseShard(String text) {
         Preconditions.checkArgument(text.matches("[0-9]{1,6}/[0-9]{1,6}"), "shard=%s is not I/N, such as 0/4", text);
         int separatorIndex = text.indexOf('/');
         return new Shard(

@@ -58,7 +58,7 @@ public final class SimulatedFleet implements Fleet {
     }
 
     /** Builds the devices, which then boot and connect in the background. Shard 0 also writes {@code devices.csv}. */
-    public static Fleet start(FleetOptions options) throws IOException {
+    public static Fleet startFleet(FleetOptions options) throws IOException {
         Population population = options.population();
         var shardDevices = new BitSet();
         IntStream.range(0, population.getDeviceCount())
@@ -110,8 +110,8 @@ public final class SimulatedFleet implements Fleet {
     public void startTimeline() {
         runOnGroups(DeviceGroup::startOutages);
         queryGroups(group -> group.getLoop().takeLagMicros());
-        startLoad = SimulatorLoad.measureNow(
-                queryGroups(DeviceGroup::getDatagramCounts).stream().reduce(DatagramCounts.ZERO, DatagramCounts::plus));
+        startLoad = SimulatorLoad.measureNow(queryGroups(DeviceGroup::getDatagramCounts).stream()
+                .reduce(DatagramCounts.ZERO, DatagramCounts::addCounts));
     }
 
     @Override
@@ -150,7 +150,8 @@ public final class SimulatedFleet implements Fleet {
 
     @Override
     public EventTruth getEventTruth(String eventId) {
-        return queryGroups(group -> group.getEventTruth(eventId)).stream().reduce(EventTruth.NONE, EventTruth::plus);
+        return queryGroups(group -> group.getEventTruth(eventId)).stream()
+                .reduce(EventTruth.NONE, EventTruth::addTruth);
     }
 
     @Override
@@ -169,9 +170,10 @@ public final class SimulatedFleet implements Fleet {
     }
 
     private SimulatorRecord createSimulatorRecord() {
-        var endLoad = SimulatorLoad.measureNow(
-                groups.stream().map(DeviceGroup::getDatagramCounts).reduce(DatagramCounts.ZERO, DatagramCounts::plus));
-        DatagramCounts datagrams = endLoad.datagrams().minus(startLoad.datagrams());
+        var endLoad = SimulatorLoad.measureNow(groups.stream()
+                .map(DeviceGroup::getDatagramCounts)
+                .reduce(DatagramCounts.ZERO, DatagramCounts::addCounts));
+        DatagramCounts datagrams = endLoad.datagrams().subtractCounts(startLoad.datagrams());
         var lagMicros = new Histogram(2);
         groups.forEach(group -> lagMicros.add(group.getLoop().takeLagMicros()));
         return new SimulatorRecord(
@@ -194,7 +196,8 @@ public final class SimulatedFleet implements Fleet {
 
     @Override
     public FleetProgress getProgress() {
-        return queryGroups(DeviceGroup::getProgress).stream().reduce(new FleetProgress(0, 0, 0), FleetProgress::plus);
+        return queryGroups(DeviceGroup::getProgress).stream()
+                .reduce(new FleetProgress(0, 0, 0), FleetProgress::addProgress);
     }
 
     private BitSet findCurtailedDevices(String eventId) {

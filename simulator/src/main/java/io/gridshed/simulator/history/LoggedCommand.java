@@ -16,7 +16,7 @@ public record LoggedCommand(
         long epoch, long index, String eventId, boolean isCurtailment, long expiresAtMicros, String contentHash) {
     /** @param buffer is overwritten, and has room for {@link PayloadWriter#MAX_DESIRED_STATE_LENGTH} bytes */
     public static LoggedCommand fromState(DesiredState state, ByteWriter buffer) {
-        PayloadWriter.writeDesiredState(buffer.clear(), state);
+        PayloadWriter.writeDesiredState(buffer.clearBytes(), state);
         return new LoggedCommand(
                 state.sequenceNumber().epoch(),
                 state.sequenceNumber().index(),

@@ -111,7 +111,7 @@ public final class ScenarioRunner {
             progressListener.accept("Exporting device credentials");
             credentialsFile = Enrollment.exportCredentials(population, shard, center, workDirectory);
         }
-        return SimulatedFleet.start(new FleetOptions(
+        return SimulatedFleet.startFleet(new FleetOptions(
                 population,
                 shard,
                 credentialsFile,

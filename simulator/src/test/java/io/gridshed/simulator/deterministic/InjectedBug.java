@@ -24,11 +24,14 @@ public enum InjectedBug {
     /** The agent takes its own clock for region time: regionTimeMillis = requestSentMillis. */
     EXPIRY_BY_WALL_CLOCK(
             Promise.P5,
-            new Patch("agent.RegionClock", "synchronize", code -> code.lload(3).lstore(1))),
+            new Patch(
+                    "agent.RegionClock",
+                    "synchronizeClock",
+                    code -> code.lload(3).lstore(1))),
     SEQUENCE_NUMBER_ONLY_IN_MEMORY(
             Promise.P1,
             new Patch(
-                    "simulator.deterministic.HomeHardware",
+                    "agent.platform.MemoryStorage",
                     "storeState",
                     code -> BuggyMethods.emitCall(code.aload(1), "dropSequenceNumber")
                             .astore(1))),

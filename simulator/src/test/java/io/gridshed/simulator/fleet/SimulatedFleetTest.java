@@ -184,7 +184,7 @@ class SimulatedFleetTest {
         node = new TestNode(population);
         history = HistoryWriter.createWriter(directory);
         Path credentialsFile = node.writeCredentials(directory.resolve("credentials.csv"));
-        fleet = SimulatedFleet.start(
+        fleet = SimulatedFleet.startFleet(
                 new FleetOptions(population, Shard.WHOLE_FLEET, credentialsFile, null, history, 2));
         assertThat(fleet.awaitReady(TIMEOUT, _ -> {}))
                 .isEqualTo(new FleetProgress(DEVICE_COUNT, DEVICE_COUNT, DEVICE_COUNT));

@@ -109,7 +109,7 @@ final class TestNode implements AutoCloseable {
     }
 
     private boolean writeReply(DatagramPacket packet, boolean isBacklog) {
-        if (header.parse(packet.getData(), 0, packet.getLength()) == DatagramHeader.Kind.HELLO) {
+        if (header.parseDatagram(packet.getData(), 0, packet.getLength()) == DatagramHeader.Kind.HELLO) {
             int device = population.findDevice(header.getDeviceId());
             endpoint.writeChallenge(header, device, device, output);
             return true;

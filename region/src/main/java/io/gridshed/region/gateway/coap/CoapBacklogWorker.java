@@ -31,7 +31,7 @@ final class CoapBacklogWorker {
     }
 
     void handleDatagram(byte[] datagram, InetSocketAddress sender) {
-        header.parse(datagram, 0, datagram.length);
+        header.parseDatagram(datagram, 0, datagram.length);
         switch (endpoint.verifyDatagram(header)) {
             case FromDevice.BacklogUpload upload ->
                 worker.handleUpload(header.getDeviceIndex(), upload.chunk(), (reply, writeDeadlineNanos) -> {
@@ -39,11 +39,11 @@ final class CoapBacklogWorker {
                     output.sendDatagram(writer.getArray(), writer.getLength(), sender, writeDeadlineNanos);
                 });
             case FromDevice.Rejection.NO_SESSION -> {
-                core.getCounters().increment(GatewayCounter.MESSAGES_UNAUTHORIZED);
+                core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
                 NodeEndpoint.writeRejection(header, writer);
                 output.sendDatagram(writer.getArray(), writer.getLength(), sender, core.getDefaultWriteDeadlineNanos());
             }
-            default -> core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+            default -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
         }
     }
 }

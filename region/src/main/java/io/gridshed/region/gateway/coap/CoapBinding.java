@@ -75,7 +75,7 @@ public final class CoapBinding {
     }
 
     private void routeDeviceDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
-        Kind kind = header.parse(datagram, 0, datagram.length);
+        Kind kind = header.parseDatagram(datagram, 0, datagram.length);
         int deviceIndex = switch (kind) {
             case HELLO -> registry.findDeviceIndex(header.getDeviceId());
             case REQUEST, RESPONSE ->
@@ -84,7 +84,7 @@ public final class CoapBinding {
         };
         boolean isUnknown = deviceIndex == DeviceIdTable.NOT_FOUND;
         if (kind == Kind.INVALID || (isUnknown && kind == Kind.RESPONSE)) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
         int shardIndex = isUnknown ? 0 : core.getLayout().getShardIndex(deviceIndex);
@@ -95,8 +95,8 @@ public final class CoapBinding {
     }
 
     private void routeBacklogDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
-        if (header.parse(datagram, 0, datagram.length) != Kind.REQUEST) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+        if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
         int workerIndex = core.getBacklogLayout().getShardIndex(header.getDeviceIndex());

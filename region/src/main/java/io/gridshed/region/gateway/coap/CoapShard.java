@@ -40,14 +40,14 @@ final class CoapShard implements DeviceLink {
 
     /** @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND} */
     void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
-        DatagramHeader.Kind kind = header.parse(datagram, 0, datagram.length);
+        DatagramHeader.Kind kind = header.parseDatagram(datagram, 0, datagram.length);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
             sendRejection(sender);
             return;
         }
         int slot = getCheckedSlot(deviceIndex);
         if (kind == DatagramHeader.Kind.HELLO) {
-            core.getCounters().increment(GatewayCounter.HANDSHAKES);
+            core.getCounters().incrementCount(GatewayCounter.HANDSHAKES);
             endpoint.writeChallenge(header, deviceIndex, slot, writer);
             sendWritten(sender, core.getDefaultWriteDeadlineNanos());
             return;
@@ -62,9 +62,9 @@ final class CoapShard implements DeviceLink {
                     }
                 });
             case FromDevice.Rejection.NO_SESSION -> sendRejection(sender);
-            case FromDevice.Rejection.REPLAY -> core.getCounters().increment(GatewayCounter.MESSAGES_REPLAYED);
+            case FromDevice.Rejection.REPLAY -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_REPLAYED);
             case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
-                core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+                core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
         }
     }
 
@@ -104,7 +104,7 @@ final class CoapShard implements DeviceLink {
     }
 
     private void sendRejection(InetSocketAddress sender) {
-        core.getCounters().increment(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
         NodeEndpoint.writeRejection(header, writer);
         sendWritten(sender, core.getDefaultWriteDeadlineNanos());
     }

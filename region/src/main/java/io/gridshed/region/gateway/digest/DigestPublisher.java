@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * other. A lost digest is not sent again: the device's next sync replaces it.
  */
 public final class DigestPublisher implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DigestPublisher.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DigestPublisher.class);
     private static final int QUEUE_CAPACITY = 128;
     private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
@@ -97,7 +97,7 @@ public final class DigestPublisher implements AutoCloseable {
                             .build());
         } catch (StatusRuntimeException e) {
             droppedCount.add(digests.size());
-            LOGGER.debug("Cannot publish digests to peer={}: {}", peer.authority(), e.getStatus());
+            LOG.debug("Cannot publish digests to peer={}: {}", peer.authority(), e.getStatus());
         }
     }
 
@@ -111,7 +111,7 @@ public final class DigestPublisher implements AutoCloseable {
                             .build())
                     .forEachRemaining(digest -> Digests.applyDigest(digest, observations));
         } catch (StatusRuntimeException e) {
-            LOGGER.debug("Cannot copy the observations of peer={}: {}", peer.authority(), e.getStatus());
+            LOG.debug("Cannot copy the observations of peer={}: {}", peer.authority(), e.getStatus());
         }
     }
 }

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 
 /** An authenticated connection. Any thread may call the getters and the {@code schedule} methods. */
 final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DeviceConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DeviceConnection.class);
     private static final int RATE_WINDOW_SECONDS = 10;
 
     /** Leaves room for confirmations, pings and both kinds of upload beside the requests that the core admits. */
@@ -96,10 +96,10 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             return;
         }
         if (isAboveRateLimit()) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_RATE_LIMITED);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
             disconnectDevice(Disconnect.MESSAGE_RATE_TOO_HIGH);
         } else if (message.decoderResult().isFailure()) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             disconnectDevice(Disconnect.MALFORMED_PACKET);
         } else {
             switch (message.fixedHeader().messageType()) {
@@ -122,7 +122,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOGGER.debug("Closing the MQTT connection of deviceIndex={}", login.deviceIndex(), cause);
+        LOG.debug("Closing the MQTT connection of deviceIndex={}", login.deviceIndex(), cause);
         closeChannel();
     }
 
@@ -130,7 +130,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         String topic = publish.variableHeader().topicName();
         MqttQoS qos = publish.fixedHeader().qosLevel();
         if (!binding.ownsTopic(topic)) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_UNAUTHORIZED);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
             disconnectDevice(Disconnect.NOT_AUTHORIZED);
             return;
         }
@@ -141,7 +141,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         try {
             submitUplink(binding.decodeUplink(new Publication(topic, ByteBufUtil.getBytes(publish.payload()))));
         } catch (MalformedMessageException e) {
-            core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             this.<String>createResponder(Downlink.ErrorReport::new)
                     .sendReply(String.valueOf(e.getMessage()), core.getDefaultWriteDeadlineNanos());
         }
@@ -236,7 +236,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             return;
         }
         if (core.getTimeSource().getMonotonicNanos() - writeDeadlineNanos >= 0) {
-            core.getCounters().increment(GatewayCounter.WRITES_DROPPED);
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
             return;
         }
         writePacket(new MqttPublishMessage(
@@ -250,7 +250,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(packet, channel.voidPromise());
         } else {
-            core.getCounters().increment(GatewayCounter.WRITES_DROPPED);
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
             closeChannel();
         }
     }

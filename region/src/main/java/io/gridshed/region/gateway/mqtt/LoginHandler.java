@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Handles a connection until its CONNECT packet has authenticated a device, then hands it to {@link DeviceConnection}. */
 final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LoginHandler.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LoginHandler.class);
 
     /** For the TLS handshake and the CONNECT packet together. */
     private static final int LOGIN_TIMEOUT_SECONDS = 15;
@@ -66,14 +66,14 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
             handleConnect(context, connect);
         } else {
             isRefused = true;
-            core.getCounters().increment(GatewayCounter.MESSAGES_INVALID);
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             var _ = context.close();
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOGGER.debug(
+        LOG.debug(
                 "Closing the MQTT connection from address={}", context.channel().remoteAddress(), cause);
         var _ = context.close();
     }
@@ -130,7 +130,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     private void refuseLogin(ChannelHandlerContext context, boolean isVersion5) {
         isRefused = true;
-        core.getCounters().increment(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
         MqttConnectReturnCode code = isVersion5
                 ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
                 : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;

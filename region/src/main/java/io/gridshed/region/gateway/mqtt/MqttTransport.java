@@ -61,7 +61,7 @@ public final class MqttTransport implements AutoCloseable {
     }
 
     /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
-    public static MqttTransport start(
+    public static MqttTransport startTransport(
             GatewayCore core,
             byte[] deviceSecret,
             InetSocketAddress address,
@@ -110,7 +110,7 @@ public final class MqttTransport implements AutoCloseable {
     private void initializeConnection(Channel channel) {
         channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         if (connectionCount.incrementAndGet() > core.getSettings().maxMqttConnectionCount()) {
-            core.getCounters().increment(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+            core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
             var _ = channel.close();
             return;
         }

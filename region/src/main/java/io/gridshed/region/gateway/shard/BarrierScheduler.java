@@ -82,12 +82,12 @@ final class BarrierScheduler {
 
     private void recordOutcome(Start start, boolean isSuccess) {
         if (!isSuccess) {
-            counters.increment(GatewayCounter.BARRIERS_FAILED);
+            counters.incrementCount(GatewayCounter.BARRIERS_FAILED);
             return;
         }
-        counters.increment(GatewayCounter.BARRIERS_COMPLETED);
+        counters.incrementCount(GatewayCounter.BARRIERS_COMPLETED);
         if (timeSource.getMonotonicNanos() - start.timeNanos() >= SEND_WINDOW_NANOS) {
-            counters.increment(GatewayCounter.BARRIERS_LATE);
+            counters.incrementCount(GatewayCounter.BARRIERS_LATE);
         }
         newestCompleted.accumulateAndGet(
                 new Barrier(start.number(), start.timeNanos() + SEND_WINDOW_NANOS),

@@ -27,7 +27,7 @@ final class DeviceRateLimiter {
             debtMillis = 0;
         }
         if (debtMillis + intervalMillis > burstMillis) {
-            counters.increment(GatewayCounter.MESSAGES_RATE_LIMITED);
+            counters.incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
             return false;
         }
         refillTimes[slot] = (int) nowMillis + debtMillis + intervalMillis;

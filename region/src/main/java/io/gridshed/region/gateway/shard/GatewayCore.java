@@ -55,7 +55,8 @@ public final class GatewayCore {
     }
 
     /** Creates the core and subscribes it to shadow changes. {@code processorCount} sizes an unset shard count. */
-    public static GatewayCore create(GatewaySettings settings, int processorCount, GatewayDependencies dependencies) {
+    public static GatewayCore createCore(
+            GatewaySettings settings, int processorCount, GatewayDependencies dependencies) {
         checkArgument(
                 dependencies.nodeLists().containsKey(dependencies.region()),
                 "nodeLists has no entry for region=%s",

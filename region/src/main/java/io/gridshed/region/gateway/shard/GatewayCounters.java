@@ -8,11 +8,11 @@ public final class GatewayCounters {
     private final LongAdder[] counts =
             Arrays.stream(GatewayCounter.values()).map(_ -> new LongAdder()).toArray(LongAdder[]::new);
 
-    public void increment(GatewayCounter counter) {
-        add(counter, 1);
+    public void incrementCount(GatewayCounter counter) {
+        addCount(counter, 1);
     }
 
-    public void add(GatewayCounter counter, long amount) {
+    public void addCount(GatewayCounter counter, long amount) {
         counts[counter.ordinal()].add(amount);
     }
 

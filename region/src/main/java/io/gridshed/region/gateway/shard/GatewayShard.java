@@ -92,7 +92,7 @@ public final class GatewayShard implements Worker {
         if (!tryAdmitRequest(deviceIndex)) {
             return;
         }
-        core.getCounters().increment(GatewayCounter.SYNCS);
+        core.getCounters().incrementCount(GatewayCounter.SYNCS);
         if (link != null) {
             int slot = core.getLayout().getSlot(deviceIndex);
             sessions.recordSync(slot, request, link, nowMillis);
@@ -106,7 +106,7 @@ public final class GatewayShard implements Worker {
     public void handleConfirmation(int deviceIndex, Confirmation confirmation) {
         recordOptOutState(deviceIndex, confirmation.status());
         if (confirmationRateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis)) {
-            core.getCounters().increment(GatewayCounter.CONFIRMATIONS);
+            core.getCounters().incrementCount(GatewayCounter.CONFIRMATIONS);
             recorder.recordStatus(deviceIndex, confirmation.status());
         }
     }

@@ -63,7 +63,7 @@ final class ObservationRecorder {
             observations.recordConfirmation(deviceIndex, appliedIndex);
             long commandIndex = shadows.getCommandIndex(deviceIndex);
             if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
-                core.getCounters().increment(GatewayCounter.COMMANDS_CONFIRMED);
+                core.getCounters().incrementCount(GatewayCounter.COMMANDS_CONFIRMED);
                 pushes.handleCommandConfirmed(core.getLayout().getSlot(deviceIndex));
                 isUrgent = true;
             }

@@ -219,7 +219,7 @@ final class PushScheduler {
         }
         link.sendPush(deviceIndex, GatewayCore.createCommand(state, regionTimeMillis), writeDeadlineNanos);
         if (isProbe && !isUnconfirmed(deviceIndex)) {
-            core.getCounters().increment(GatewayCounter.PUSHES_PROBE);
+            core.getCounters().incrementCount(GatewayCounter.PUSHES_PROBE);
             return true;
         }
         int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
@@ -283,7 +283,7 @@ final class PushScheduler {
     private void countPush(boolean isStandby, int attemptCount) {
         GatewayCounter primaryCounter =
                 attemptCount == 1 ? GatewayCounter.PUSHES_FIRST : GatewayCounter.PUSHES_RETRANSMITTED;
-        core.getCounters().increment(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
+        core.getCounters().incrementCount(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
     }
 
     private void enqueueIfUnconfirmed(int slot) {

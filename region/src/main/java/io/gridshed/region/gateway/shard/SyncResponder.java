@@ -147,7 +147,7 @@ final class SyncResponder {
         NodeList destination =
                 core.getDependencies().nodeLists().get(registry.getDestinationRegion(sync.deviceIndex()));
         if (destination != null) {
-            core.getCounters().increment(GatewayCounter.SYNCS_REDIRECTED);
+            core.getCounters().incrementCount(GatewayCounter.SYNCS_REDIRECTED);
             sync.responder().sendReply(new SyncReply.Redirect(destination), core.getDefaultWriteDeadlineNanos());
         }
         return destination != null;
@@ -160,7 +160,7 @@ final class SyncResponder {
     }
 
     private void sendUnavailable(Responder<SyncReply> responder) {
-        core.getCounters().increment(GatewayCounter.SYNCS_UNAVAILABLE);
+        core.getCounters().incrementCount(GatewayCounter.SYNCS_UNAVAILABLE);
         responder.sendReply(UNAVAILABLE, core.getDefaultWriteDeadlineNanos());
     }
 }

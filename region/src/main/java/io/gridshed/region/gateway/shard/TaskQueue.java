@@ -16,7 +16,7 @@ public final class TaskQueue {
     public boolean submitTask(Runnable task) {
         boolean isQueued = tasks.offer(task);
         if (!isQueued) {
-            counters.increment(GatewayCounter.MESSAGES_OVERFLOWED);
+            counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
         }
         return isQueued;
     }

@@ -53,7 +53,7 @@ final class UploadBatcher {
             return;
         }
         if (rejection != UploadRejection.NONE || !isAcceptable(deviceIndex, chunk)) {
-            core.getCounters().increment(GatewayCounter.UPLOADS_REFUSED);
+            core.getCounters().incrementCount(GatewayCounter.UPLOADS_REFUSED);
             // The rest of a backlog may follow a rejected chunk at once. Any other early retry would be refused again.
             boolean mayContinue = rejection != UploadRejection.NONE && priority == ReadingSink.Priority.BACKLOG;
             sendReply(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
@@ -134,9 +134,9 @@ final class UploadBatcher {
                     : core.getCredits().scheduleRetry(nowMillis);
         }
         if (isDurable) {
-            core.getCounters().add(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
+            core.getCounters().addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
         } else {
-            core.getCounters().increment(GatewayCounter.UPLOADS_DEFERRED);
+            core.getCounters().incrementCount(GatewayCounter.UPLOADS_DEFERRED);
         }
         sendReply(upload, isDurable ? upload.readingCount() : 0, credit, UploadRejection.NONE);
     }

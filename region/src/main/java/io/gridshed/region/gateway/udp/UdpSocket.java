@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** One UDP socket of a port. It gathers outgoing datagrams into one system call. One thread uses it. */
 final class UdpSocket implements DatagramOutput {
-    private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
+    private static final Logger LOG = LoggerFactory.getLogger(UdpSocket.class);
 
     private record PendingDatagram(int offset, int length, InetSocketAddress destination, long writeDeadlineNanos) {}
 
@@ -49,7 +49,7 @@ final class UdpSocket implements DatagramOutput {
             protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
                 receivedCount++;
                 if (packet.content().readableBytes() > Coap.MAX_DATAGRAM_LENGTH) {
-                    counters.increment(GatewayCounter.MESSAGES_INVALID);
+                    counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
                 } else {
                     input.receiveDatagram(ByteBufUtil.getBytes(packet.content()), packet.sender());
                 }
@@ -59,10 +59,10 @@ final class UdpSocket implements DatagramOutput {
             public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
                 if (cause instanceof IOException) {
                     // Such as an unreachable destination. The socket stays usable.
-                    counters.increment(GatewayCounter.WRITES_DROPPED);
-                    LOGGER.debug("I/O error on address={}", address, cause);
+                    counters.incrementCount(GatewayCounter.WRITES_DROPPED);
+                    LOG.debug("I/O error on address={}", address, cause);
                 } else {
-                    LOGGER.error("Cannot handle a datagram on address={}", address, cause);
+                    LOG.error("Cannot handle a datagram on address={}", address, cause);
                 }
             }
         });
@@ -99,7 +99,7 @@ final class UdpSocket implements DatagramOutput {
                         buffer.retainedSlice(datagram.offset(), datagram.length()), datagram.destination());
                 var _ = channel.write(packet, channel.voidPromise());
             } else {
-                counters.increment(GatewayCounter.WRITES_DROPPED);
+                counters.incrementCount(GatewayCounter.WRITES_DROPPED);
             }
         }
         channel.flush();

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** The device port and the backlog port, with one thread and one socket for each worker of the gateway core. */
 public final class UdpTransport implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(UdpTransport.class);
+    private static final Logger LOG = LoggerFactory.getLogger(UdpTransport.class);
 
     /** The backlog port is idle most of the time and never urgent, so its threads wake up this much less often. */
     private static final int BACKLOG_POLL_FACTOR = 5;
@@ -35,7 +35,7 @@ public final class UdpTransport implements AutoCloseable {
     }
 
     /** Binds both ports and starts driving the workers of {@code core}, which other transports rely on too. */
-    public static UdpTransport start(
+    public static UdpTransport startTransport(
             GatewayCore core,
             byte[] deviceSecret,
             InetSocketAddress deviceAddress,
@@ -105,7 +105,7 @@ public final class UdpTransport implements AutoCloseable {
             DatagramChannel channel = provider.createDatagramChannel(socketCount > 1);
             int bufferBytes = channel.config().getReceiveBufferSize();
             if (index == 0 && bufferBytes < SocketProvider.SOCKET_BUFFER_BYTES) {
-                LOGGER.info(
+                LOG.info(
                         "UDP receive buffers hold {} bytes; set net.core.rmem_max={} to lose fewer datagrams in a burst",
                         bufferBytes,
                         SocketProvider.SOCKET_BUFFER_BYTES);

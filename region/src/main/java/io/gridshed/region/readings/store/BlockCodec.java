@@ -36,7 +36,7 @@ final class BlockCodec {
     }
 
     void startBlock() {
-        output.clear();
+        output.clearBytes();
         deviceIndex = 0;
         endInterval = 0;
         logIndex = 0;
@@ -107,7 +107,7 @@ final class BlockCodec {
         private boolean hasRun;
 
         void openBlock(byte[] block) {
-            input.reset(block);
+            input.openRange(block);
             energyWattHours = 0;
             run.deviceIndex = 0;
             run.firstInterval = 0;

@@ -108,7 +108,7 @@ final class Memtable implements AutoCloseable {
                     int length = chunks.getInt(position + 3);
                     MemorySegment.copy(
                             batch.packedChunks(), ValueLayout.JAVA_BYTE, chunks.getInt(position + 2), chunk, 0, length);
-                    cursor.reset(chunk, 0, length);
+                    cursor.openChunk(chunk, 0, length);
                     scanChunk(batch, cursor, run, firstInterval, endInterval, consumer);
                 }
             }

@@ -4,12 +4,12 @@ package io.gridshed.simulator.fleet.link;
 public record DatagramCounts(long sentCount, long receivedCount, long dropCount) {
     public static final DatagramCounts ZERO = new DatagramCounts(0, 0, 0);
 
-    public DatagramCounts plus(DatagramCounts other) {
+    public DatagramCounts addCounts(DatagramCounts other) {
         return new DatagramCounts(
                 sentCount + other.sentCount, receivedCount + other.receivedCount, dropCount + other.dropCount);
     }
 
-    public DatagramCounts minus(DatagramCounts other) {
-        return plus(new DatagramCounts(-other.sentCount, -other.receivedCount, -other.dropCount));
+    public DatagramCounts subtractCounts(DatagramCounts other) {
+        return addCounts(new DatagramCounts(-other.sentCount, -other.receivedCount, -other.dropCount));
     }
 }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** The client's side of an MQTT 5 connection with one subscription. Any refusal or error closes the connection. */
 final class SessionHandler extends SimpleChannelInboundHandler<MqttMessage> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SessionHandler.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SessionHandler.class);
 
     private final DeviceCredentials credentials;
     private final String topicFilter;
@@ -69,7 +69,7 @@ final class SessionHandler extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void closeConnection(ChannelHandlerContext context, Object reason) {
-        LOGGER.debug("Closing the connection of deviceId={} after {}", credentials.deviceId(), reason);
+        LOG.debug("Closing the connection of deviceId={} after {}", credentials.deviceId(), reason);
         var _ = context.close();
     }
 }

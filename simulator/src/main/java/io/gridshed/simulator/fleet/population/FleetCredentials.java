@@ -45,7 +45,7 @@ public final class FleetCredentials {
                     credentials.credentialsByDevice[device] = new DeviceCredentials(
                             deviceId.getText(),
                             HexFormat.of().parseHex(key.getText()),
-                            nodeLists.computeIfAbsent(nodes.getText(), NodeList::parse));
+                            nodeLists.computeIfAbsent(nodes.getText(), NodeList::parseNodes));
                 } catch (IllegalArgumentException e) {
                     throw reader.createError("invalid key or bootstrap_nodes: " + e.getMessage());
                 }

@@ -30,10 +30,6 @@ public final class MeteredAppliance {
         return ledger != null;
     }
 
-    public boolean isCurtailed() {
-        return isCurtailed;
-    }
-
     public boolean isCurtailedBy(String eventId) {
         return isCurtailed && ledger != null && ledger.getEventId().equals(eventId);
     }

@@ -18,7 +18,7 @@ public final class ShedLedgers {
     public EventTruth getEventTruth(String eventId) {
         return ledgers.row(eventId).values().stream()
                 .map(ShedLedger::getTruth)
-                .reduce(EventTruth.NONE, EventTruth::plus);
+                .reduce(EventTruth.NONE, EventTruth::addTruth);
     }
 
     public List<TruthRecord> toRecords() {

@@ -4,14 +4,28 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import java.util.ArrayDeque;
 
-/** A reading buffer for simulated devices. It outlives an agent, but not the process. When full, it drops the oldest. */
-public final class MemoryReadingBuffer implements ReadingBuffer {
+/**
+ * The storage of a simulated device, as a base class of its {@link DevicePlatform}. It outlives an agent, but not the
+ * process. A full reading buffer drops the oldest.
+ */
+public abstract class MemoryStorage implements DurableStorage, ReadingBuffer {
     private final ArrayDeque<Reading> readings = new ArrayDeque<>();
     private final int intervalSeconds;
     private long recordedUntilMillis;
+    private DurableState durableState = DurableState.FACTORY_NEW;
 
-    public MemoryReadingBuffer(int intervalSeconds) {
+    protected MemoryStorage(int intervalSeconds) {
         this.intervalSeconds = intervalSeconds;
+    }
+
+    @Override
+    public DurableState loadState() {
+        return durableState;
+    }
+
+    @Override
+    public void storeState(DurableState state) {
+        durableState = state;
     }
 
     @Override
