@@ -142,6 +142,14 @@ final class PushScheduler {
         }
     }
 
+    /** Returns whether a push is queued, or follows within one timeout unless the device confirms first. */
+    boolean isPushImminent(int slot) {
+        return slot < isDue.length
+                && attemptCounts[slot] < ATTEMPTS_BEFORE_BACKOFF
+                && (isDue[slot] || timers.hasTimer(slot))
+                && isUnconfirmed(getDeviceIndex(slot));
+    }
+
     /** Sends one batch of releases, which need no barrier. Returns whether it did any work. */
     boolean sendReleases() {
         return sendPushes(releases, core.getDefaultWriteDeadlineNanos());

@@ -20,8 +20,8 @@ public record ShardLayout(int shardCount) {
         return ((slot >>> BLOCK_SHIFT) * shardCount + shardIndex) << BLOCK_SHIFT | (slot & BLOCK_MASK);
     }
 
-    /** Returns the length to which a per-slot array grows to hold {@code slot}. It wastes at most an eighth. */
+    /** Returns the length to which a per-slot array grows to hold {@code slot}. It wastes at most a sixteenth. */
     public static int computeCapacity(int slot) {
-        return slot + Math.max(1024, slot / 8);
+        return slot + Math.max(1024, slot / 16);
     }
 }

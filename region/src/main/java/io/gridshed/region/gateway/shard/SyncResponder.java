@@ -102,10 +102,12 @@ final class SyncResponder {
         SequenceNumber applied = request.status().appliedSequenceNumber();
         long recentNanos = core.getTimeSource().getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
         Barrier barrier = core.getBarriers().getNewestCompleted();
+        boolean isCurrent =
+                applied.index() == shadows.getIndex(deviceIndex) && applied.epoch() == shadows.getEpoch(deviceIndex);
+        // A reply would duplicate the push, and the device would confirm it with a further exchange.
         return barrier.number() > 0
                 && barrier.isSendWindowOpen(recentNanos)
-                && applied.index() == shadows.getIndex(deviceIndex)
-                && applied.epoch() == shadows.getEpoch(deviceIndex)
+                && (isCurrent || (request.isHeartbeat() && pushes.isPushImminent(core.getLayout().getSlot(deviceIndex))))
                 && registry.isOwned(deviceIndex);
     }
 

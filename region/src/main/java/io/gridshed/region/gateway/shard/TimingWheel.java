@@ -41,6 +41,10 @@ final class TimingWheel {
         }
     }
 
+    boolean hasTimer(int slot) {
+        return slot < bucketNumbers.length && bucketNumbers[slot] != NO_TIMER;
+    }
+
     void cancelTimer(int slot) {
         if (slot < bucketNumbers.length) {
             bucketNumbers[slot] = NO_TIMER;
