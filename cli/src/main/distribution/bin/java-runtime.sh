@@ -32,7 +32,10 @@ run_cli() {
   local command_options=
   if [[ ${1:-} =~ ^(scenario|fleet|bench|bench-brokers)$ ]]; then
     # Millions of long-lived agents: a collector without concurrent work, and a large young generation.
-    command_options="$latency_options -XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=3"
+    command_options="$latency_options -XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=2"
+    command_options+=" -XX:-UseAdaptiveSizePolicy -XX:InitialSurvivorRatio=10 -XX:MaxTenuringThreshold=2"
+    # Limits the heap to 32 GB. With 8-byte references, agents are larger and cause more cache misses.
+    command_options+=" -XX:+UseCompressedOops"
   elif [[ ${1:-} == server ]]; then
     command_options="$latency_options -XX:InitialRAMPercentage=12 -XX:+ExitOnOutOfMemoryError"
   elif [[ ${1:-} == simulate ]]; then

@@ -107,7 +107,9 @@ final class SyncResponder {
         // A reply would duplicate the push, and the device would confirm it with a further exchange.
         return barrier.number() > 0
                 && barrier.isSendWindowOpen(recentNanos)
-                && (isCurrent || (request.isHeartbeat() && pushes.isPushImminent(core.getLayout().getSlot(deviceIndex))))
+                && (isCurrent
+                        || (request.isHeartbeat()
+                                && pushes.isPushImminent(core.getLayout().getSlot(deviceIndex))))
                 && registry.isOwned(deviceIndex);
     }
 

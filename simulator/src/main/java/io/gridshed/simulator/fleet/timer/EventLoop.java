@@ -28,8 +28,11 @@ public final class EventLoop {
     /** A wake-up costs as much as several exchanges, so a loop that is not behind lets a few ticks accumulate. */
     private static final long EXTRA_SLEEP_MICROS = 3000;
 
-    /** Busy loops must not delay the proxies between the servers, or the servers' own control threads. */
-    private static final int NICE_INCREMENT = 6;
+    /**
+     * Busy loops must not delay the proxies between the servers, or the servers' own control threads. They precede the
+     * gateways' workers, so that on a saturated machine commands wait in the servers and not in the devices' sockets.
+     */
+    private static final int NICE_INCREMENT = 4;
 
     private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
