@@ -70,15 +70,13 @@ public final class DigestService extends GatewayServiceGrpc.GatewayServiceImplBa
         @Override
         public void run() {
             while (!isCompleted && stream.isReady()) {
-                Digest.Builder digest = Digest.newBuilder();
-                for (;
-                        nextDeviceIndex < deviceCount && digest.getDeviceIndexCount() < Digests.TARGET_DEVICE_COUNT;
-                        nextDeviceIndex++) {
+                var digest = new DigestWriter();
+                for (; nextDeviceIndex < deviceCount && !digest.isFull(); nextDeviceIndex++) {
                     if (observations.getLastHeardMillis(nextDeviceIndex) != DeviceObservations.NONE) {
-                        Digests.addDevice(digest, observations, nextDeviceIndex);
+                        digest.addDevice(observations, nextDeviceIndex);
                     }
                 }
-                stream.onNext(digest.build());
+                stream.onNext(digest.buildDigest());
                 if (nextDeviceIndex == deviceCount) {
                     isCompleted = true;
                     stream.onCompleted();

@@ -1,12 +1,11 @@
 package io.gridshed.region.gateway.shard;
 
-import io.gridshed.api.gateway.proto.Digest;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
-import io.gridshed.region.gateway.digest.Digests;
+import io.gridshed.region.gateway.digest.DigestWriter;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
 final class ObservationRecorder {
@@ -19,7 +18,7 @@ final class ObservationRecorder {
     private final PushScheduler pushes;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
-    private final Digest.Builder digest = Digest.newBuilder();
+    private DigestWriter digest = new DigestWriter();
     private boolean isUrgent;
     private long previousMillis;
 
@@ -41,18 +40,17 @@ final class ObservationRecorder {
                     PowerMeasurement.packMeasurement(regionTimeMillis, status.powerWatts(), status.isCurtailing()),
                     appliedIndex);
         }
-        Digests.addDevice(digest, observations, deviceIndex);
+        digest.addDevice(observations, deviceIndex);
     }
 
     /** Publishes at multiples of the interval, so that the digests of all shards share one RPC. */
     void publishDigestIfDue(long nowMillis) {
         int intervalMillis = isUrgent ? URGENT_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
-        boolean isDue = nowMillis / intervalMillis != previousMillis / intervalMillis
-                || digest.getDeviceIndexCount() >= Digests.TARGET_DEVICE_COUNT;
+        boolean isDue = nowMillis / intervalMillis != previousMillis / intervalMillis || digest.isFull();
         previousMillis = nowMillis;
-        if (isDue && digest.getDeviceIndexCount() > 0) {
-            core.getDependencies().digestOutput().accept(digest.build());
-            digest.clear();
+        if (isDue && !digest.isEmpty()) {
+            core.getDependencies().digestOutput().accept(digest.buildDigest());
+            digest = new DigestWriter();
             isUrgent = false;
         }
     }

@@ -1,0 +1,54 @@
+# One node per machine
+
+## Problem
+
+On one 32-core machine, 5M devices took 5.9 s (p95) to reach, and the simulator's own lag was as large as that. Those runs could
+not say what the servers do on machines of their own, where the target is 2 s. Runs on several machines had stopped at 100,000
+devices. [docs/performance.md](../docs/performance.md) has the final figures; this page has how they came about.
+
+## The machines, and their roofline
+
+They are AMD EPYC virtual machines with 4 GB per core, whose speeds differ by up to a factor of 2. Their network has a 1,500-byte
+MTU and runs through a tunnel in user space. A C program that only echoes datagrams reached 82,000 to 171,000 round trips a second
+per machine, and no more on 8 cores than on 4. The tunnel takes 1 to 2 of the machine's cores, its send queue holds 2,000 packets,
+and TCP gets about 500 Mbit/s. A real network card does several times that, so **the datagram rate per machine is the limit here,
+not the CPU**, and many small machines beat few large ones.
+
+An event needs 1.4M commands and about 10% retransmissions. To send them within a second, on top of 480,000 idle exchanges a
+second, takes 2M round trips a second: at least 16 machines of 130,000 on each side. We used 21 for the regions (3 voters in each,
+and non-voters in proportion to its devices) and 18 for the fleet. The center's links had the scenario's round trips of 10 to 40 ms.
+
+Each machine sampled its CPU, memory and packet counters every 250 ms. Those samples found every bottleneck below; no profiler was
+needed. The scripts that start the processes and inject faults depend on the machines, and are not in the repository.
+
+## What did not work at this size
+
+| Defect | Effect | Fix |
+|---|---|---|
+| Every shard exported the credentials of the whole fleet | Work at the center grew with shards times devices: 1.4 billion rows at 20M | A shard exports its own |
+| `--start-at` had to be guessed before enrollment | A late fleet failed the run, and an early one wasted minutes | A ready shard reads the time from standard input |
+| A `trigger` compared one shard's devices with the additions of all | It could not fire, so `cancel-race.yaml` would have raced nothing | Each shard extrapolates from its own devices. The two that we compared fired within 0.2 s of each other |
+| `cluster init` knew nothing of the scenario | `long-hold.yaml` would have run without its time factor in the servers | `--scenario` |
+| All regions had to have the same number of non-voters | | `--non-voter-hosts` |
+| `gridshed server` had none of the JVM options of local nodes | See below | The launcher sets them |
+
+## Reach time, step by step
+
+p95 and p99 in seconds, with 1.4M of 5M devices selected. One run each, on the same machines.
+
+| Commit and change | First event | Cancel | Second event | Simulator's lag, p99, worst shard |
+|---|---|---|---|---|
+| `c091634` | 4.59, 5.30 | 2.21, 2.59 | 2.24, 2.76 | 1,237 ms |
+| `d087fa9`: simulator warm-up, `max_pushes_per_s: 100000`, JVM options | 2.03, 2.49 | 1.63, 2.05 | 1.74, 2.12 | 174 ms |
+
+The three changes were made together. The warm-up can only affect the first event, and the later steps show the other two, with whatever
+the commits between them gained.
+
+**The first event was slow in the simulator, not in the servers.** The packet counters showed the shards receiving their commands within
+0.9 s, and sending almost no confirmation before 2 s. In the second event they answered at once. A shard runs 78,000 first commands on code
+that the JVM has not compiled, with two cores to spare; a real device runs one. [shared-machine.md](shared-machine.md) had dismissed
+this cause, because a profile on 32 cores looked flat. The options were a fake node inside the simulator, which would repeat the server's side
+of the protocol, or a short scenario against a temporary two-process cluster. We chose the second. The measured servers stay cold.
+
+**A burst overran the link.** A node sent 250,000 datagrams a second into a link that carries half of that, and 1.8M were dropped on the
+servers' own machines in one run. Each cost a retransmission timeout. `max_pushes_per_s` should be what the machine's network carries.
