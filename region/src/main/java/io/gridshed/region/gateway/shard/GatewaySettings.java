@@ -14,8 +14,8 @@ import static io.gridshed.protocol.message.Limits.checkRange;
  * @param barrierIntervalMs the least time between the starts of two read barriers for pushes; for sync replies
  *     alone, it is three times as long
  * @param standbyPushDelayMs how long a standby waits for the primary's digest in {@link PushMode#DELAYED_STANDBY}
- * @param silentSessionS the time without a sync after which a device gets only one push, as from a standby; it should
- *     exceed four keepalive intervals
+ * @param silentSessionS the time without a sync or upload after which a device gets only one push, as from a standby; it should
+ *     exceed two keepalive intervals
  * @param maxPushesPerS the pace of a node's pushes, retransmissions included
  * @param deviceRequestsPerS the sustained rate of requests that a port of a node accepts from one device
  * @param deviceRequestBurst the number of requests that one device may send at once
@@ -36,7 +36,7 @@ public record GatewaySettings(
     public static final String SECTION = "gateway";
 
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 110, 400_000, 2, 20, 18_000);
+            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 18_000);
 
     /** Which of a device's two nodes push. journal/gateway-push.md compares the modes. */
     public enum PushMode {

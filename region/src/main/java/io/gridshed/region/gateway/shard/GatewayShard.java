@@ -114,6 +114,7 @@ public final class GatewayShard implements Worker {
     /** Takes current readings. The reply follows their commit. */
     public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
         if (tryAdmitRequest(deviceIndex)) {
+            sessions.recordContact(core.getLayout().getSlot(deviceIndex), nowMillis);
             uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
         }
     }

@@ -7,6 +7,7 @@ import io.gridshed.region.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.region.gateway.shard.GatewaySettings.PushMode;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes to the devices of one shard whose command is newer than their confirmation.
@@ -47,10 +48,17 @@ final class PushScheduler {
     private static final int PROBE_TICK_MILLIS = 500;
     private static final byte BEFORE_STANDBY_DELAY = -1;
 
-    /** @param retries retransmissions and delayed standby pushes, which follow {@code firsts} and need retry budget */
-    private record PushQueues(boolean needsBarrier, SlotQueue firsts, SlotQueue retries) {
+    /**
+     * @param retries retransmissions and delayed standby pushes, which follow {@code firsts} and need retry budget
+     * @param offlineRetries those to devices that are probably offline, which come last and have a budget of their own
+     */
+    private record PushQueues(boolean needsBarrier, SlotQueue firsts, SlotQueue retries, SlotQueue offlineRetries) {
+        PushQueues(boolean needsBarrier) {
+            this(needsBarrier, new SlotQueue(), new SlotQueue(), new SlotQueue());
+        }
+
         boolean isEmpty() {
-            return firsts.isEmpty() && retries.isEmpty();
+            return firsts.isEmpty() && retries.isEmpty() && offlineRetries.isEmpty();
         }
     }
 
@@ -62,9 +70,13 @@ final class PushScheduler {
     private final TimingWheel timers;
     private final TimingWheel probeTimers;
     private final BitSet dueProbes = new BitSet();
-    private final PushQueues releases = new PushQueues(false, new SlotQueue(), new SlotQueue());
-    private final PushQueues curtailments = new PushQueues(true, new SlotQueue(), new SlotQueue());
+    private final PushQueues releases = new PushQueues(false);
+    private final PushQueues curtailments = new PushQueues(true);
     private final RetryBudget retryBudget;
+
+    /** Earns nothing, so that offline devices cannot use up what the devices of a failed primary need. */
+    private final RetryBudget offlineRetryBudget;
+
     private final QueueingDelayEstimator queueingDelay = new QueueingDelayEstimator();
     private final double pushesPerMillisecond;
 
@@ -89,6 +101,7 @@ final class PushScheduler {
         pushesPerMillisecond =
                 core.getSettings().maxPushesPerS() / 1000.0 / core.getLayout().shardCount();
         retryBudget = new RetryBudget(pushesPerMillisecond);
+        offlineRetryBudget = new RetryBudget(pushesPerMillisecond);
     }
 
     /** Queues the retransmissions that are due, and adds to the allowance of pushes. */
@@ -97,6 +110,7 @@ final class PushScheduler {
                 pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
                 Math.max(1, MAX_BURST_MILLIS * pushesPerMillisecond));
         retryBudget.advanceBy(newMillis - nowMillis);
+        offlineRetryBudget.advanceBy(newMillis - nowMillis);
         queueingDelay.advanceBy(newMillis - nowMillis);
         nowMillis = newMillis;
         timers.advanceTo(nowMillis, this::enqueueIfUnconfirmed);
@@ -168,11 +182,19 @@ final class PushScheduler {
     }
 
     private boolean sendPushes(PushQueues queues, long writeDeadlineNanos) {
-        boolean isRetry = queues.firsts().isEmpty();
-        SlotQueue queue = isRetry ? queues.retries() : queues.firsts();
+        if (!queues.firsts().isEmpty()) {
+            return sendBatch(queues.firsts(), null, queues.needsBarrier(), writeDeadlineNanos);
+        }
+        return queues.retries().isEmpty()
+                ? sendBatch(queues.offlineRetries(), offlineRetryBudget, queues.needsBarrier(), writeDeadlineNanos)
+                : sendBatch(queues.retries(), retryBudget, queues.needsBarrier(), writeDeadlineNanos);
+    }
+
+    private boolean sendBatch(
+            SlotQueue queue, @Nullable RetryBudget budget, boolean hasBarrier, long writeDeadlineNanos) {
         int allowedCount = (int) Math.min(pushAllowance, Worker.BATCH_SIZE);
-        if (isRetry) {
-            allowedCount = Math.min(allowedCount, retryBudget.getTokenCount());
+        if (budget != null) {
+            allowedCount = Math.min(allowedCount, budget.getTokenCount());
         }
         if (queue.isEmpty() || allowedCount < 1) {
             return false;
@@ -183,13 +205,13 @@ final class PushScheduler {
                 examinedCount < MAX_EXAMINED_COUNT && sentCount < allowedCount && !queue.isEmpty();
                 examinedCount++) {
             int slot = queue.removeSlot();
-            if (isDue[slot] && trySendPush(slot, queues.needsBarrier(), regionTimeMillis, writeDeadlineNanos)) {
+            if (isDue[slot] && trySendPush(slot, hasBarrier, regionTimeMillis, writeDeadlineNanos)) {
                 sentCount++;
             }
         }
         pushAllowance -= sentCount;
-        if (isRetry) {
-            retryBudget.spendTokens(sentCount);
+        if (budget != null) {
+            budget.spendTokens(sentCount);
         }
         return true;
     }
@@ -198,7 +220,7 @@ final class PushScheduler {
         isDue[slot] = false;
         int deviceIndex = getDeviceIndex(slot);
         DeviceLink link = sessions.getLink(slot);
-        int silentSeconds = sessions.getSecondsSinceSync(slot, nowMillis);
+        int silentSeconds = sessions.getSecondsSinceContact(slot, nowMillis);
         boolean isProbe = dueProbes.get(slot);
         if (isProbe) {
             dueProbes.clear(slot);
@@ -206,7 +228,7 @@ final class PushScheduler {
         if (link == null || silentSeconds > EXPIRED_SESSION_SECONDS || !(isProbe || isUnconfirmed(deviceIndex))) {
             return false;
         }
-        boolean isSilent = silentSeconds > core.getSettings().silentSessionS();
+        boolean isSilent = isSilent(slot);
         boolean isStandby = isSilent || !sessions.isPrimary(slot);
         if (isStandby && !isProbe && deferStandbyPush(slot)) {
             return false;
@@ -304,7 +326,18 @@ final class PushScheduler {
         isDue[slot] = true;
         PushQueues queues = shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases;
         boolean isFirst = attemptCounts[slot] == BEFORE_STANDBY_DELAY || dueProbes.get(slot);
-        (isFirst ? queues.firsts() : queues.retries()).addSlot(slot);
+        if (isFirst) {
+            queues.firsts().addSlot(slot);
+        } else if (attemptCounts[slot] > ATTEMPTS_BEFORE_BACKOFF || isSilent(slot)) {
+            queues.offlineRetries().addSlot(slot);
+        } else {
+            queues.retries().addSlot(slot);
+        }
+    }
+
+    private boolean isSilent(int slot) {
+        return sessions.getSecondsSinceContact(slot, nowMillis)
+                > core.getSettings().silentSessionS();
     }
 
     private boolean isUnconfirmed(int deviceIndex) {

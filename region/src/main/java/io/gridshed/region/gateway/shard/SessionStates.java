@@ -10,7 +10,7 @@ final class SessionStates {
     private @Nullable DeviceLink[] links = new DeviceLink[0];
     private boolean[] isPrimary = new boolean[0];
     private char[] roundTripMillis = new char[0];
-    private int[] syncTimeSeconds = new int[0];
+    private int[] contactTimeSeconds = new int[0];
 
     /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
     private int[] optOutReports = new int[0];
@@ -23,7 +23,13 @@ final class SessionStates {
         }
         isPrimary[slot] = request.isPrimary();
         roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
-        syncTimeSeconds[slot] = (int) (nowMillis / 1000);
+        recordContact(slot, nowMillis);
+    }
+
+    /** Records a sync, or an upload, which may replace a heartbeat. */
+    void recordContact(int slot, long nowMillis) {
+        ensureCapacity(slot);
+        contactTimeSeconds[slot] = (int) (nowMillis / 1000);
     }
 
     void recordOptOutState(int slot, DeviceStatus status) {
@@ -54,8 +60,8 @@ final class SessionStates {
         return roundTripMillis[slot];
     }
 
-    int getSecondsSinceSync(int slot, long nowMillis) {
-        return (int) (nowMillis / 1000) - syncTimeSeconds[slot];
+    int getSecondsSinceContact(int slot, long nowMillis) {
+        return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
     }
 
     private void ensureCapacity(int slot) {
@@ -64,7 +70,7 @@ final class SessionStates {
             links = Arrays.copyOf(links, capacity);
             isPrimary = Arrays.copyOf(isPrimary, capacity);
             roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
-            syncTimeSeconds = Arrays.copyOf(syncTimeSeconds, capacity);
+            contactTimeSeconds = Arrays.copyOf(contactTimeSeconds, capacity);
             optOutReports = Arrays.copyOf(optOutReports, capacity);
         }
     }
