@@ -38,7 +38,7 @@ class SecretRotationEndToEndTest {
             cluster.runForJson("results request E1");
             assertThat(cluster.runCli("secret retire-token").err()).contains("no earlier secret");
 
-            changeSecrets("rotate-device", "rotate-token", "rotate-results");
+            changeSecrets(cluster.config.getSiteNames(), "rotate-device", "rotate-token", "rotate-results");
             importDevices("kept", "new");
             cluster.runForJson("device rotate-key rotated");
             assertThat(exportKey("kept")).isEqualTo(keptKey);
@@ -54,18 +54,18 @@ class SecretRotationEndToEndTest {
             assertThat(auditExport(version, earlierPublicKey)).contains("version-2", "the signature is invalid");
             cluster.runForJson("event list --token-file", earlierToken);
 
-            changeSecrets("retire-token");
+            changeSecrets(List.of("center"), "retire-token");
             assertThat(cluster.runCli("event list --token-file", earlierToken).exitStatus())
                     .isNotZero();
             cluster.runForJson("event list");
         }
     }
 
-    private void changeSecrets(String... subcommands) throws IOException {
+    private void changeSecrets(List<String> restartedSites, String... subcommands) throws IOException {
         for (String subcommand : subcommands) {
             assertThat(cluster.runCli("secret", subcommand).exitStatus()).isZero();
         }
-        for (String site : cluster.config.getSiteNames()) {
+        for (String site : restartedSites) {
             cluster.stopSite(site);
             cluster.startSite(site);
         }
