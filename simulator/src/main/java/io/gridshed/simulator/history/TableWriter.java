@@ -2,6 +2,7 @@ package io.gridshed.simulator.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.api.node.ThreadPriorities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,6 +28,9 @@ public final class TableWriter<T> implements Closeable {
      * waits this long after the first batch of a burst, and leaves the CPU to the work that is being timed.
      */
     private static final Duration WRITE_DELAY = Duration.ofSeconds(6);
+
+    /** A thread that is still writing earlier rows when a burst starts must not compete with it either. */
+    private static final int NICE_INCREMENT = 17;
 
     private final Path file;
     private final BlockingQueue<List<T>> batches = new ArrayBlockingQueue<>(QUEUE_BATCH_COUNT);
@@ -84,6 +88,7 @@ public final class TableWriter<T> implements Closeable {
     }
 
     private void writeBatches(HistoryTable<T> table, OutputStream output) {
+        ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
         List<T> rows = takeBatch();
         try (output;
                 var writer = new CsvWriter(output, table.getColumns())) {
