@@ -52,3 +52,39 @@ of the protocol, or a short scenario against a temporary two-process cluster. We
 
 **A burst overran the link.** A node sent 250,000 datagrams a second into a link that carries half of that, and 1.8M were dropped on the
 servers' own machines in one run. Each cost a retransmission timeout. `max_pushes_per_s` should be what the machine's network carries.
+
+## The storm
+
+`reconnect-storm.yaml`, with real power loss of the leader. The worst region's p95 and p99, in seconds; one run each.
+
+| Commit | Dispatch | Cancel | Returning devices, p95 | Backlog durable |
+|---|---|---|---|---|
+| `7b8f6e7`, without the warm-up | 6.4, 7.6 | 8.4, 11.7 | 8.0 | 97% after 70 s in north and 80% in south; some never |
+| `65027cf`: non-voters hold no readings, and entries are compressed | 2.4, 3.4 (the leader failed 1.2 s late, so this is too good) | 6.6, 9.0 | 1.4 | 49.5 s; 99.9% after 40 s |
+
+**Each non-voter made the backlog slower.** The leader of the readings log sent every entry to all nodes, which filled its link for the whole
+drain, and commands queued behind that. With 21 nodes in one region the same code could not even take an hour of readings: 4% of the devices had
+uploaded theirs after 150 s. Non-voters now pass uploads to a voter.
+
+**A lower `max_pushes_per_s` made the cancel slower.** The retry budget refilled at 2.5% of that setting. The 180,000 curtailed devices that were
+offline each got one push from two nodes, in the same queue as the standby pushes for the dead leader's devices. This cause is from reading the
+code and from arithmetic; we did not trace it.
+
+A partition took effect up to 1.2 s before or after its planned time, which is as long as an election. Later runs therefore stop the leader's
+process at the exact time, and then partition the machine and cut its power.
+
+## 5M devices in one region
+
+This is the shape of the 20M target, and it ran first on the 21 machines of the 5M runs. At `87845d2` the first event took 2.97 s (p95), the cancel
+1.98 s and the second event 3.26 s, against 1.6 to 2.0 s with four regions on the same machines. Two costs grow with nodes times devices:
+
+- The leader sends a round's entry, 2.6 MB, to 20 nodes. That held its link at 1 Gbit/s for half a second, so the first command was applied after
+  0.6 to 0.85 s instead of 0.26 to 0.41 s. A cancel's entry is small, and took 0.11 s.
+- Every node sends every confirmation to all others. At 24 bytes a row that was 250 to 400 Mbit/s per node during a command. Digests now hold differences,
+  about 10 bytes a row. Sending non-voters nothing but confirmations would save more, but any node may be asked for a device's status.
+
+## A whole cell loses power
+
+At `d087fa9` the north cell (1.8M devices, 7 nodes) applied a waiting cancel 14.7 s after power returned, and 95% of its curtailed devices had confirmed
+it after 51 s. Its devices retried at about 1M datagrams a second, which filled every link and took 2 cores of each machine before any server was running.
+A 4-core node needed 33 s to start.
