@@ -37,6 +37,6 @@ clocks:
   server_offset_ms_max: 100
 timeline:
   - {at_s: 10, action: submit_event, event_id: E1, scope: all, target_mw: 450, end_at_s: 3610}
-  - {at_s: 60, action: cancel_event, event_id: E1}
-  # The last interval ends within 300 s, and its readings arrive with the next keepalive.
+  - {at_s: 190, action: cancel_event, event_id: E1}
+  # The last interval ends within 300 s, and its readings arrive within two keepalives.
   - {at_s: 550, action: request_results, event_id: E1}

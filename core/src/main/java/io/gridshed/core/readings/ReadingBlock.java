@@ -60,6 +60,34 @@ public final class ReadingBlock {
         return curtailedSeconds[getCell(deviceIndex, intervalOffset)];
     }
 
+    /**
+     * Stores the energy at each of {@code intervalOffsets} in {@code values}, or {@code unusableValue} if the offset is
+     * negative or the reading is missing or impossible.
+     */
+    public void gatherUsableEnergy(int deviceIndex, int[] intervalOffsets, long[] values, long unusableValue) {
+        int firstCell = getCell(deviceIndex, 0);
+        for (int i = 0; i < intervalOffsets.length; i++) {
+            int offset = intervalOffsets[i];
+            boolean isUsable =
+                    offset >= 0 && ReadingFlags.isUsable(flags[firstCell + Objects.checkIndex(offset, intervalCount)]);
+            values[i] = isUsable ? energyWattHours[firstCell + offset] : unusableValue;
+        }
+    }
+
+    /** Returns how many readings from {@code intervalOffset} on have the same flags, at least 1. */
+    public int countEqualFlags(int deviceIndex, int intervalOffset) {
+        int cell = getCell(deviceIndex, intervalOffset);
+        int endCell = cell + intervalCount - intervalOffset;
+        int mismatch = Arrays.mismatch(flags, cell, endCell - 1, flags, cell + 1, endCell);
+        return mismatch < 0 ? endCell - cell : mismatch + 1;
+    }
+
+    /** Copies the energy of {@code count} consecutive readings to {@code destination}, from index 0. */
+    public void copyEnergy(int deviceIndex, int intervalOffset, int[] destination, int count) {
+        int cell = getCell(deviceIndex, Objects.checkFromIndexSize(intervalOffset, count, intervalCount));
+        System.arraycopy(energyWattHours, cell, destination, 0, count);
+    }
+
     /** Adds an uploaded or imported reading. The first one counts; a later, different one sets the conflict flag. */
     public void addReading(int deviceIndex, int intervalOffset, int wattHours, int seconds, boolean isImpossible) {
         int cell = getCell(deviceIndex, intervalOffset);

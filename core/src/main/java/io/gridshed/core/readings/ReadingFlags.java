@@ -15,4 +15,9 @@ public final class ReadingFlags {
     public static final int CORRECTED = 8;
 
     private ReadingFlags() {}
+
+    /** Returns whether a reading is present and possible. */
+    public static boolean isUsable(int flags) {
+        return (flags & (PRESENT | IMPOSSIBLE)) == PRESENT;
+    }
 }

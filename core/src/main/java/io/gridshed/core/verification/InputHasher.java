@@ -1,6 +1,7 @@
 package io.gridshed.core.verification;
 
 import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -39,6 +40,17 @@ final class InputHasher implements ReadingConsumer {
         words[wordCount++] = wattHours;
         nextIntervalOffset = intervalOffset + 1;
         readingCount++;
+    }
+
+    @Override
+    public void acceptRun(int firstIntervalOffset, int[] wattHours, int count, int flags) {
+        acceptReading(firstIntervalOffset, wattHours[0], flags);
+        int restCount = count - 1;
+        words = IntArrays.grow(words, wordCount + restCount);
+        System.arraycopy(wattHours, 1, words, wordCount, restCount);
+        wordCount += restCount;
+        nextIntervalOffset += restCount;
+        readingCount += restCount;
     }
 
     int getReadingCount() {

@@ -2,6 +2,7 @@ package io.gridshed.core.verification;
 
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ final class PageReadings {
     private final boolean[] isLoaded;
     private final int[] lastReaders;
     private final List<ReferenceDay> consultedDays = new ArrayList<>();
+    private int[] runWattHours = new int[0];
     private int deviceIndex;
 
     PageReadings(ReadingLoader loader, int firstDeviceIndex, int endDeviceIndex, int slotCount) {
@@ -50,10 +52,7 @@ final class PageReadings {
         if (block == null) {
             return false;
         }
-        int[] columns = day.columns();
-        for (int position = 0; position < columns.length; position++) {
-            values[position] = columns[position] < 0 ? MISSING : getEnergy(block, columns[position]);
-        }
+        block.gatherUsableEnergy(deviceIndex, day.columns(), values, MISSING);
         return true;
     }
 
@@ -85,11 +84,15 @@ final class PageReadings {
             }
             int start = day.loadedIntervals().start();
             int end = day.loadedIntervals().end();
-            for (int offset = Math.max(start, nextOffset); offset < end; offset++) {
+            runWattHours = IntArrays.grow(runWattHours, end - start, 0);
+            for (int offset = Math.max(start, nextOffset); offset < end; ) {
                 int flags = block.getFlags(deviceIndex, offset - start);
+                int count = block.countEqualFlags(deviceIndex, offset - start);
                 if (flags != 0) {
-                    consumer.acceptReading(offset, block.getEnergyWattHours(deviceIndex, offset - start), flags);
+                    block.copyEnergy(deviceIndex, offset - start, runWattHours, count);
+                    consumer.acceptRun(offset, runWattHours, count, flags);
                 }
+                offset += count;
             }
             nextOffset = Math.max(nextOffset, end);
         }
@@ -110,8 +113,7 @@ final class PageReadings {
     }
 
     private long getEnergy(ReadingBlock block, int column) {
-        int flags = block.getFlags(deviceIndex, column);
-        boolean isUsable = (flags & (ReadingFlags.PRESENT | ReadingFlags.IMPOSSIBLE)) == ReadingFlags.PRESENT;
+        boolean isUsable = ReadingFlags.isUsable(block.getFlags(deviceIndex, column));
         return isUsable ? block.getEnergyWattHours(deviceIndex, column) : MISSING;
     }
 }
