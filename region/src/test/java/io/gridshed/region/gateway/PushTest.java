@@ -102,6 +102,23 @@ class PushTest {
     }
 
     @Test
+    void standbyPushesDoNotWaitBehindPushesToOfflineDevices() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 400));
+        int offlineCount = DEVICE_COUNT * 2 / 3;
+        cell.devices
+                .subList(0, offlineCount)
+                .forEach(device -> device.agent.notifyLinkDown(cell.clock.getElapsedMillis()));
+        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
+        cell.unreachableDeviceCount = offlineCount;
+        cell.nodes.getFirst().isPaused = true;
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(2500);
+
+        assertThat(cell.devices.subList(offlineCount, DEVICE_COUNT)).allMatch(device -> device.agent.isCurtailing());
+    }
+
+    @Test
     void pacesPushesAndDropsQueuedCurtailmentsAtCancel() {
         var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 100));
         cell.log.curtailAllDevices("E1");

@@ -72,6 +72,9 @@ final class SimulatedCell {
     /** By device index: the source port that its router gives it, if that has changed. Others drop what they get. */
     final Map<Integer, Integer> devicePorts = new HashMap<>();
 
+    /** The requests of devices with a lower index are lost. */
+    int unreachableDeviceCount;
+
     double lossProbability;
     int addedDelayMillis;
     int barrierLatencyMillis = 10;
@@ -148,7 +151,7 @@ final class SimulatedCell {
         requests.add(request);
         int nodeIndex = NODE_LIST.getNodes().indexOf(request.node());
         InetSocketAddress sender = getDeviceAddress(request.deviceIndex());
-        if (nodeIndex >= 0) {
+        if (nodeIndex >= 0 && request.deviceIndex() >= unreachableDeviceCount) {
             scheduleDelivery(() -> {
                 Node node = nodes.get(nodeIndex);
                 (request.kind() == MessageKind.BACKLOG_UPLOAD ? node.backlogInput : node.deviceInput)

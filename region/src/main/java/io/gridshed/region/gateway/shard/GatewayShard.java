@@ -13,13 +13,16 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Serves the devices of one shard, in strict order of priority: releases, confirmations and curtailments, syncs,
- * current readings. Backlog, the fifth priority, has {@link BacklogWorker}s.
+ * current readings. Only during a reconnect storm do syncs share the thread with commands. Backlog, the fifth priority, has {@link BacklogWorker}s.
  *
  * <p>A transport submits a task to one of the queues from any thread. The task runs inside {@link #runOnce},
  * authenticates its message and calls a {@code handle} method. All other methods belong to the shard's thread.
  */
 public final class GatewayShard implements Worker {
     private static final int QUEUE_CAPACITY = 1 << 16;
+
+    /** During a reconnect storm, syncs get one pass in this many. journal/reconnect-storm-commands.md has the gain. */
+    private static final int STORM_SYNC_PASS_INTERVAL = 2;
 
     private final GatewayCore core;
     private final int shardIndex;
@@ -36,6 +39,8 @@ public final class GatewayShard implements Worker {
     private final SyncResponder syncs;
     private final UploadBatcher uploads;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
+    private final StormDetector storms = new StormDetector();
+    private int stormPassCount;
     private long nowMillis;
 
     GatewayShard(GatewayCore core, int shardIndex) {
@@ -66,6 +71,14 @@ public final class GatewayShard implements Worker {
         pushes.advanceTo(nowMillis);
         applyShadowChanges();
         recorder.publishDigestIfDue(nowMillis);
+        // A returning device may be waiting for its release, and pulls it. Unanswered, it also retries and changes
+        // nodes.
+        if (storms.isStorm(nowMillis) && ++stormPassCount % STORM_SYNC_PASS_INTERVAL == 0) {
+            boolean hadReplies = syncs.sendReplies(nowMillis);
+            if (requestQueue.runTasks() || hadReplies) {
+                return true;
+            }
+        }
         if (pushes.sendReleases()) {
             // Unread confirmations of releases would cause retransmissions.
             confirmationQueue.runTasks();
@@ -98,6 +111,7 @@ public final class GatewayShard implements Worker {
             sessions.recordSync(slot, request, link, nowMillis);
             pushes.scheduleProbe(slot, request.probeDelayMillis());
         }
+        storms.recordSync(request, nowMillis);
         recorder.recordStatus(deviceIndex, request.status());
         syncs.addRequest(deviceIndex, request, responder, nowMillis);
     }
