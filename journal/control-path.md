@@ -26,6 +26,9 @@ selected 56,000. One run per column.
 The earlier warm-up planned rounds but never applied one, so the first event loaded and interpreted the whole state machine on
 every node. `DispatchWarmUp` now runs eight events through a private region of up to 40,000 synthetic devices.
 
+After 30 idle minutes with 200,000 devices, the first round was applied everywhere after 260 ms, and a second event's after 195 ms.
+No election had started in that time.
+
 ## A full region
 
 `DispatchStudy first-round peak 1800000` selects 504,000 devices. Three alternating runs with a pre-touched heap, in milliseconds:
@@ -40,7 +43,9 @@ With 5M devices in the region the three steps take 60-75, 41-44 and 23-25 ms. Ou
 up to three times these values, probably for the first touch of its pages.
 
 The entry is 0.53 bytes per device of the region, three quarters of it the strata, and the leader sends it to every node. That
-grows with the square of a region's size, since nodes grow with devices. We considered two remedies and built neither. Strata in a
+grows with the square of a region's size, since nodes grow with devices. With 5M devices on 21 nodes it fills the leader's link of
+1 Gbit/s for 0.5 s. We considered three remedies and built none. The strata take 3.2 bits per device and have an entropy of about
+2.8, so compression gains little. Strata in a
 later entry would be lost with a leader, and barriers would wait for that entry anyway. Strata derived from the registry would
 halve the entry, but every node would scan the region before its first push.
 

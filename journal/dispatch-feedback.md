@@ -110,6 +110,9 @@ are also kept out of the drift.
 flight if its device has reported since. The others do too while such devices are a twentieth of all late ones, which is what a
 stalled gateway looks like. A device whose confirmation alone was lost is released before its minimum on time; we accept that.
 
+Where devices never return, it gains nothing. In the `outage` study at 1M devices and five seeds, 90 of 95 physical minutes were
+within 2% before and 89 after, and 88 and 85 statistical ones. Errors persist for minutes, so that may be noise or a small loss.
+
 We expected slow reports to need a new estimator, and they did not. `steady` fleet, 20,000 devices, 3 seeds, p95 of the minutes'
 errors, with the report intervals changed in `LoopRegion` for this comparison only:
 
