@@ -14,6 +14,7 @@ or most of the deterministic simulation. A search for unused methods used the co
 | An import composed accents in names, but a request did not. The bytes of the imported file named no home or feeder. | Both use one function. |
 | An export reported the count of versions as `newest_version`. The numbers have a gap after a restore. | It reports the number. |
 | An agent threw an exception if an upload took a session's last request number just before a heartbeat. | The upload replaces that heartbeat. Found by reading; no test reaches that number. |
+| The encodings of segments and of readings log entries changed, but kept version 1, so a node would have misread older data. Digests changed under the same field numbers. | The versions are 2, and the fields have new numbers. No test notices such a change. |
 
 No loss of acknowledged data was found.
 
@@ -61,6 +62,8 @@ The test of `demo` adds about 30 s.
 - Regions accept per-type actions and a change of scope in an `EventSpec`, which the center never sends.
 - `ControlPlane` offers writes to callers that only read. A read-only interface would be narrower.
 - A correction of readings goes to a second node when the first is slow. It is applied once, but can be audited twice.
+- A heartbeat gets no reply while a push is queued, also in the slow queue for offline devices. A device that returns from
+  65 to 100 s of silence can thus get a curtailment late. One that holds a curtailment sends its primary no heartbeats.
 - `program set` reads, modifies and writes in the client, so one of two concurrent changes can be lost.
 - The P7 checker skips control devices, and devices that served several events. The P8 checker cannot follow the hash
   chain across the gap of a restore, and no injected server bug exercises it.

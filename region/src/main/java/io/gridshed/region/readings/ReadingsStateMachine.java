@@ -36,7 +36,7 @@ import java.util.Map;
 
 /** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";
     private static final String RESULTS_DIRECTORY = "results";

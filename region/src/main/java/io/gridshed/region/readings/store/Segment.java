@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
  */
 final class Segment implements AutoCloseable {
     static final int DEVICES_PER_BLOCK = 256;
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final int TRAILER_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
 
     private static final ValueLayout.OfLong OFFSET_LAYOUT =
