@@ -28,6 +28,8 @@ public final class Enrollment {
     private static final List<String> DEVICE_FILE_COLUMNS =
             List.of("device_id", "region", "device_type", "rated_kw", "home_id", "substation", "feeder");
 
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
     private Enrollment() {}
 
     /**
@@ -103,8 +105,13 @@ public final class Enrollment {
         for (List<String> batch : Lists.partition(deviceIds, Checks.MAX_ID_COUNT)) {
             String idempotencyKey =
                     String.format(Locale.ROOT, "enrollment-%s-%s-%08x", kind, batch.getFirst(), batch.hashCode());
-            OperationResponse response =
-                    client.addExemption(idempotencyKey, ExemptionRequest.ofDevices(kind, batch, "simulated fleet"));
+            ExemptionRequest request = ExemptionRequest.ofDevices(kind, batch, "simulated fleet");
+            OperationResponse response;
+            int attemptCount = 0;
+            // The devices of other shards are connecting meanwhile, which can delay a region's answer.
+            do {
+                response = client.addExemption(idempotencyKey, request);
+            } while (response.outcome() == Outcome.PENDING && ++attemptCount < MAX_ATTEMPT_COUNT);
             if (response.outcome() != Outcome.ACKNOWLEDGED) {
                 throw new IOException("A request with kind=" + kind + " was not acknowledged: " + response);
             }
