@@ -19,11 +19,11 @@ import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.random.RandomStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard of a fleet, divided by home among event loops that share nothing. */
 public final class SimulatedFleet implements Fleet {
     private static final int MIN_DEVICES_PER_THREAD = 25_000;
+    private static final int MAX_BLOCK_DEVICE_COUNT = 256;
     private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final FleetOptions options;
@@ -237,7 +238,10 @@ public final class SimulatedFleet implements Fleet {
                 deviceCount);
     }
 
-    /** Cuts the devices into ranges of about equal size, between homes. */
+    /**
+     * Assigns blocks of whole homes to the loops in turn. Nodes push in the order of enrollment, so one range per loop
+     * would put a whole burst on one loop after another.
+     */
     private static List<int[]> partitionDevices(FleetOptions options, int[] devices) {
         int threadCount = options.threadCount() > 0
                 ? options.threadCount()
@@ -246,17 +250,22 @@ public final class SimulatedFleet implements Fleet {
                         1,
                         Runtime.getRuntime().availableProcessors());
         Population population = options.population();
-        List<int[]> partitions = new ArrayList<>();
+        int blockSize = Math.min(MAX_BLOCK_DEVICE_COUNT, Math.ceilDiv(devices.length, threadCount));
+        List<IntArrayList> partitions = new ArrayList<>();
         int start = 0;
-        while (start < devices.length) {
-            int end = Math.min(devices.length, start + Math.ceilDiv(devices.length, threadCount));
+        for (int block = 0; start < devices.length; block++) {
+            int end = Math.min(devices.length, start + blockSize);
             while (end < devices.length && population.getHome(devices[end]) == population.getHome(devices[end - 1])) {
                 end++;
             }
-            partitions.add(Arrays.copyOfRange(devices, start, end));
+            if (block < threadCount) {
+                partitions.add(new IntArrayList());
+            }
+            IntArrayList partition = partitions.get(block % threadCount);
+            partition.addElements(partition.size(), devices, start, end - start);
             start = end;
         }
-        return partitions;
+        return partitions.stream().map(IntArrayList::toIntArray).toList();
     }
 
     private static void writeInitialHistory(FleetOptions options, BitSet shardDevices, int logNumber)

@@ -31,8 +31,11 @@ final class PushScheduler {
     /** After this long without a sync, a device's address may belong to someone else. */
     static final int EXPIRED_SESSION_SECONDS = 600;
 
-    /** The most that the pace lets accumulate while the shard is idle or descheduled. */
+    /** The most that the pace lets accumulate while the shard has nothing to send. */
     private static final int MAX_BURST_MILLIS = 20;
+
+    /** The same while first pushes are queued, so that a shard that was descheduled catches up. */
+    private static final int MAX_CATCH_UP_MILLIS = 250;
 
     /** Bounds the time of one call that finds nothing to send. */
     private static final int MAX_EXAMINED_COUNT = 2048;
@@ -106,9 +109,11 @@ final class PushScheduler {
 
     /** Queues the retransmissions that are due, and adds to the allowance of pushes. */
     void advanceTo(long newMillis) {
+        boolean isBehind =
+                !releases.firsts().isEmpty() || !curtailments.firsts().isEmpty();
         pushAllowance = Math.min(
                 pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
-                Math.max(1, MAX_BURST_MILLIS * pushesPerMillisecond));
+                Math.max(1, (isBehind ? MAX_CATCH_UP_MILLIS : MAX_BURST_MILLIS) * pushesPerMillisecond));
         retryBudget.advanceBy(newMillis - nowMillis);
         offlineRetryBudget.advanceBy(newMillis - nowMillis);
         queueingDelay.advanceBy(newMillis - nowMillis);
