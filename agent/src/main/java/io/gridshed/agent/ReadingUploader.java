@@ -13,7 +13,10 @@ import io.gridshed.protocol.message.UploadReply;
 final class ReadingUploader {
 
     /** An upload waits for a commit, and is not urgent, so its timeout is longer than a sync's. */
-    private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
+    private static final int BACKLOG_TIMEOUT_MILLIS = 1_500;
+
+    /** Nodes answer current readings last during a burst of commands, and retransmissions would prolong the burst. */
+    private static final int CURRENT_TIMEOUT_MILLIS = 5_000;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -118,7 +121,7 @@ final class ReadingUploader {
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
-            deadlineMillis = nowMillis + (isDraining ? INITIAL_TIMEOUT_MILLIS : INITIAL_TIMEOUT_MILLIS << attemptCount);
+            deadlineMillis = nowMillis + (isDraining ? BACKLOG_TIMEOUT_MILLIS : CURRENT_TIMEOUT_MILLIS);
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

@@ -25,18 +25,21 @@ public final class TableWriter<T> implements Closeable {
 
     /**
      * Rows come in bursts, and formatting a command's rows costs about a third as much as simulating it. So the thread
-     * waits this long after the first batch of a burst, and leaves the CPU to the work that is being timed.
+     * writes each batch this long after it was filled, and leaves the CPU to the work that is being timed.
      */
     private static final Duration WRITE_DELAY = Duration.ofSeconds(6);
 
     /** A thread that is still writing earlier rows when a burst starts must not compete with it either. */
     private static final int NICE_INCREMENT = 17;
 
+    private record Batch<T>(List<T> rows, long dueNanos) {}
+
     private final Path file;
-    private final BlockingQueue<List<T>> batches = new ArrayBlockingQueue<>(QUEUE_BATCH_COUNT);
+    private final BlockingQueue<Batch<T>> batches = new ArrayBlockingQueue<>(QUEUE_BATCH_COUNT);
     private final Semaphore flushRequests = new Semaphore(0);
     private final Thread thread;
     private List<T> batch = new ArrayList<>(BATCH_ROW_COUNT);
+    private volatile boolean isClosing;
     private volatile @Nullable Exception failure;
 
     TableWriter(Path file, HistoryTable<T> table, OutputStream output) {
@@ -57,6 +60,7 @@ public final class TableWriter<T> implements Closeable {
     /** Writes the remaining rows, and throws if any write failed. */
     @Override
     public void close() throws IOException {
+        isClosing = true;
         if (!batch.isEmpty()) {
             submitBatch();
         }
@@ -69,7 +73,7 @@ public final class TableWriter<T> implements Closeable {
     }
 
     private void submitBatch() {
-        Uninterruptibles.putUninterruptibly(batches, batch);
+        Uninterruptibles.putUninterruptibly(batches, new Batch<>(batch, System.nanoTime() + WRITE_DELAY.toNanos()));
         batch = new ArrayList<>(BATCH_ROW_COUNT);
         if (batches.size() >= QUEUE_BATCH_COUNT / 2) {
             flushRequests.release();
@@ -77,14 +81,14 @@ public final class TableWriter<T> implements Closeable {
     }
 
     private List<T> takeBatch() {
-        List<T> rows = batches.poll();
-        if (rows == null) {
-            rows = Uninterruptibles.takeUninterruptibly(batches);
-            if (!rows.isEmpty() && Uninterruptibles.tryAcquireUninterruptibly(flushRequests, WRITE_DELAY)) {
+        Batch<T> next = Uninterruptibles.takeUninterruptibly(batches);
+        if (!isClosing && batches.size() < QUEUE_BATCH_COUNT / 2) {
+            Duration delay = Duration.ofNanos(next.dueNanos() - System.nanoTime());
+            if (Uninterruptibles.tryAcquireUninterruptibly(flushRequests, delay)) {
                 flushRequests.drainPermits();
             }
         }
-        return rows;
+        return next.rows();
     }
 
     private void writeBatches(HistoryTable<T> table, OutputStream output) {
@@ -102,7 +106,7 @@ public final class TableWriter<T> implements Closeable {
             failure = e;
             // Keep draining, so that the producer reaches close() and sees the failure.
             while (!rows.isEmpty()) {
-                rows = Uninterruptibles.takeUninterruptibly(batches);
+                rows = Uninterruptibles.takeUninterruptibly(batches).rows();
             }
         }
     }

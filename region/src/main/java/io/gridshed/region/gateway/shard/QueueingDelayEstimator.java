@@ -12,11 +12,11 @@ final class QueueingDelayEstimator {
     private static final double SAMPLE_WEIGHT = 1.0 / 128;
     private static final int MAX_DELAY_MILLIS = 5000;
 
-    /** Without samples the estimate decays, so that one burst does not slow the retransmissions of the next. */
-    private static final double DECAY_MILLIS = 4000;
+    /** Without samples the estimate decays, so that losses are repaired soon after the queue has drained. */
+    private static final double DECAY_MILLIS = 800;
 
     /** Some paths queue longer than the mean. */
-    private static final double MARGIN_FACTOR = 1.5;
+    private static final double MARGIN_FACTOR = 1.25;
 
     /** Per slot: the low 16 bits of the time at which its timeout started. */
     private char[] startMillis = new char[0];

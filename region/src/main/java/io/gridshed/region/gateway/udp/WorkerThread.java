@@ -26,7 +26,7 @@ final class WorkerThread implements AutoCloseable {
      * A burst keeps every worker busy. The threads of read barriers and of the compiler must still run at once, or the
      * send window closes and the burst runs in unoptimized code.
      */
-    private static final int NICE_INCREMENT = 7;
+    private static final int NICE_INCREMENT = 11;
 
     private final Worker worker;
     private final UdpSocket socket;

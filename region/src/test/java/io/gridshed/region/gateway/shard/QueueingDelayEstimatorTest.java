@@ -23,7 +23,7 @@ class QueueingDelayEstimatorTest {
     @Test
     void lateConfirmationsExtendTimeoutUntilEstimateDecays() {
         confirmPushesAfter(ROUND_TRIP_MILLIS + 1000);
-        assertThat(getRemainingMillisAtTimeout()).isBetween(1400, 1500);
+        assertThat(getRemainingMillisAtTimeout()).isBetween(1200, 1250);
 
         estimator.advanceBy(60_000);
         assertThat(getRemainingMillisAtTimeout()).isZero();

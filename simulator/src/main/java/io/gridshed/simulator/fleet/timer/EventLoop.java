@@ -32,7 +32,7 @@ public final class EventLoop {
      * Busy loops must not delay the proxies between the servers, or the servers' own control threads. They precede the
      * gateways' workers, so that on a saturated machine commands wait in the servers and not in the devices' sockets.
      */
-    private static final int NICE_INCREMENT = 4;
+    private static final int NICE_INCREMENT = 3;
 
     private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
