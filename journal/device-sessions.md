@@ -40,6 +40,8 @@ Adapting cuts idle traffic by 57%. It is off because the controller measures she
 effect of measurements up to four times older has not been measured. That comparison, on a real cluster, is still open. A likely
 better design adapts only the standby, or returns to 25 s during an event.
 
+[burst-on-one-machine.md](burst-on-one-machine.md) has the later choice of heartbeats.
+
 ## Metering without a timer
 
 A timer at each interval boundary would wake a whole simulated fleet, and then upload a whole real one, in the same instant.

@@ -3,6 +3,8 @@
 **Problem.** At a0d6ee7 and before, 1M devices connected at 1,500 a second or less on an 8-core machine, and the machine was
 saturated. The roofline for their traffic was under 3 cores.
 
+This entry ends at c091634, and [burst-on-one-machine.md](burst-on-one-machine.md) continues it.
+
 Unless stated, figures are from one run of `peak-event.yaml` on an 8-core virtual machine (AMD EPYC). **These machines differed
 by up to a factor of 2 on the same build**, so only figures from one machine are compared. Where changes went in together, the
 entry says so, and their separate gains are unknown.

@@ -1,0 +1,75 @@
+# From 6 s to 3 s: a burst of 1.4M commands on one machine
+
+**Problem.** At c091634, 5M devices on a 32-vCPU machine took 6.3 s (p95) for a first event, 3.9 s for its cancel and 6.5 s
+for a second event, against a target of 3 s. [shared-machine.md](shared-machine.md) has the work up to that commit.
+
+The machine is an AMD EPYC (family 26) virtual machine. Unless stated, each row below is **one run**, while builds used up to
+9 of the cores, so differences under about 0.5 s mean nothing. Runs marked 3.6M had 3.6M devices on 23 cores.
+
+## Roofline
+
+| Quantity | Measured |
+|---|---|
+| CPU per datagram in a burst, sender and receiver together | 15-17 µs: 9 in the simulator, 7 in the gateway |
+| Of that, in the kernel | 44% on both sides |
+| The largest items outside it | Cache misses in the agents' objects, about a quarter of the simulator; the AES key schedule, 4.6% of each side |
+| Datagrams a second with every core busy | 1.25M on 23 cores, 1.45-1.7M on 32 |
+| Pushes per command, from the nodes' counters | 1.3-1.4, where loss alone needs 1.11 |
+| Datagrams per command | about 2.6 |
+
+1.4M commands are 3.6M datagrams, or 2.1-2.5 s of the whole machine with nothing else to do. Idle traffic was 0.8M datagrams
+a second, and 1.2M while devices uploaded, so it took more of the machine than the event did. The profile was flat. That
+left two levers: fewer idle datagrams, and no time lost between the last first push and the second attempts, which decide p95
+when one exchange in ten is lost.
+
+## Fewer idle datagrams
+
+| Option | Datagrams per device and minute, with 60 s readings | Verdict |
+|---|---|---|
+| Two sessions, each answered every 25 s | 11.6 | The start |
+| Adaptive keepalive up to 75 s | about 6.6 (computed) | Rejected as the default. A standby is unreachable during a probe that fails. By our estimate that leaves about 3% of a region waiting for up to 30 s if a node dies in the minutes after a storm. It also ages the live measurement. |
+| Readings inside syncs | 9.6 (computed) | Not built: a sync's reply would wait for a commit. |
+| **Heartbeats** | about 7 | Chosen |
+
+A router needs only the outbound datagram. So three of four keepalives are not answered, unless the node has news, and an
+upload replaces the primary's heartbeat. The status still arrives at least every 25 s. The price: a device notices a dead node
+after up to 100 s instead of 25 s. Its other node reaches it meanwhile, and the handshakes after a failure spread over four
+times as long. A device with one session, a curtailment or a backlog keeps full syncs with its primary.
+
+## Each step
+
+Reach p95 in seconds, for events and then for cancels.
+
+| Change | Size | Events | Cancels |
+|---|---|---|---|
+| Before (d087fa9) | 3.6M | 5.4, 5.3, 4.3 | 5.4, 4.8 |
+| Heartbeats. Idle traffic fell from 580,000 to 345,000 datagrams a second, and from 880,000 to 560,000 during uploads. | 3.6M | 3.8, 3.5, 3.9 | 2.9, 2.7, 3.1 |
+| Simulator with compressed references and 8 nice levels ahead of the gateways (was 2); IPv4 sockets, which were not kept | 3.6M | 3.1, 3.4 | 3.3, 2.7 |
+| No reply to a heartbeat whose push is imminent; a pace of 150,000 pushes a second instead of 400,000; history writers at low priority (ee08f1f) | 5M | 5.0, 4.9 | 3.9 |
+| Devices dealt to the simulator's loops in blocks; a descheduled shard keeps its pace; a gap of only 3 nice levels (9dd3e89) | 5M | 5.7, 5.6 | 4.4 |
+| The queueing delay decays in 0.8 s instead of 4 s; current uploads time out after 5 s instead of 1.5 s; history is written 6 s after each batch; 8 nice levels again (e422ba8). No builds ran. | 5M | 3.3, 2.7 | 2.9 |
+
+The last three rows each hold several changes, whose separate gains are unknown. The time of each device's first push, second
+push and confirmation, from the history, showed what each was for:
+
+- **At ee08f1f the median was 1.8 s and p95 was 4.9 s.** Nodes push in the order of enrollment, and each simulator loop held one
+  range, so a burst hit one loop after another. And the last first pushes left at 5 s while cores were idle. We attribute that to
+  the pace: a shard that waited for a core kept only 20 ms of its allowance, which the lower pace had made too little.
+- **At 9dd3e89 all first pushes had left by 2.8 s, and p95 got worse.** Second pushes left at 5-7 s. The simulator had queued for
+  2 s, and the estimate of that delay, which extends every timeout, outlasted the queue. Meanwhile uploads timed out and came back.
+- **At e422ba8** 98% of second pushes had left by 3.2 s.
+
+## Wrong guesses
+
+- We took 3.6M devices on 23 cores for a scale model of 5M on 32. The last 9 cores added only 15-35% of throughput. Builds had
+  some of them, and we suspect that the vCPUs are hardware threads of 16 cores.
+- A lower pace was right for separate machines, whose links dropped a faster burst, and we assumed that it could not bind here.
+- Raising the retry budget's fixed rate from 2.5% to 7% of the pace failed the congestion test, and was dropped.
+
+## What is left
+
+- **Segmentation offload in the simulator.** A loop sends about 100 datagrams per pass, to 12 nodes and in several sizes, so groups
+  would hold about three. We estimate 7% of the machine, for Linux-only socket code. A server cannot use it, since real devices
+  do not share an address.
+- The simulator pauses for 0.2-0.35 s for a young collection every 10-15 s, and that is charged to the servers.
+- A first event is about 0.5 s slower than later ones.
