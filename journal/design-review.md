@@ -18,6 +18,17 @@ or most of the deterministic simulation. A search for unused methods used the co
 
 No loss of acknowledged data was found.
 
+## The speed work
+
+Every change from `c091634` to `e422ba8` was read against the ten promises, apart from some code of the benchmarks. None breaks one.
+
+| Change | Why the promises hold |
+|---|---|
+| Heartbeats without a reply | A device that holds a curtailment still syncs fully with its primary. A node without a recent barrier still answers. 6,400 seeds of the simulation passed at `8365072`. |
+| Earlier elections, and barriers that first ask a bare majority | Raft permits an election at any time, and a barrier still needs a majority. |
+| Non-voters outside the readings log | A voter answers only after the commit. A repeated entry changes nothing, since the first value counts. |
+| Withdrawn commands | They are ordinary releases in a committed round. |
+
 ## Checks that could not fail
 
 - The P7 checker skipped moved devices, so it passed when their readings stayed in the wrong region. It now requires them in
@@ -64,6 +75,8 @@ The test of `demo` adds about 30 s.
 - A correction of readings goes to a second node when the first is slow. It is applied once, but can be audited twice.
 - A heartbeat gets no reply while a push is queued, also in the slow queue for offline devices. A device that returns from
   65 to 100 s of silence can thus get a curtailment late. One that holds a curtailment sends its primary no heartbeats.
+- `bench-brokers` subtracts the whole idle CPU from the cost of a reconnect, although devices that are down send no
+  keepalives. The net figure is thus somewhat low; the gross one is an upper bound.
 - `program set` reads, modifies and writes in the client, so one of two concurrent changes can be lost.
 - The P7 checker skips control devices, and devices that served several events. The P8 checker cannot follow the hash
   chain across the gap of a restore, and no injected server bug exercises it.
