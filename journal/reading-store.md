@@ -93,6 +93,12 @@ We did not separate the last three changes. Part of their gain is deferred work:
 cache misses per upload (about 0.6 µs), on one thread. Sorting the chunks first should halve that. We left it: 5M devices send at most
 83,000 uploads a second, which is 0.15 cores for all flushes of all nodes.
 
+## Memtables off the heap
+
+While 1M devices uploaded ten days of history, each node grew to over 5 GB. Nothing leaked: an entry lives for seconds, so young collections
+copied and promoted it, and the parallel collector grows the old generation before it collects it. With the entries in an arena that a
+flush frees, the three nodes peaked at 9.9 GB instead of 15.9 or more, and spent 13-17 s each in collections instead of 30 (one run each).
+
 ## Other decisions
 
 - **Impossible values are decided before the log.** The limit depends on the registry, which is in another log. If the

@@ -41,3 +41,23 @@ manifest, so the version is still a pure function of what it states.
 CPU in three consecutive runs, with the same root each time. Extrapolated, 4.2M devices take about 160 s of CPU, and a region of
 1.5M about 5 s on 12 threads. Neither has been run, and there has been no profiling. The store decodes whole 6-hour partitions, so a
 window that straddles two reads about twice what it uses.
+
+## Ten days of history on real processes
+
+At 5M devices a result took 18 s with one hour of history, so ten days looked out of reach. The likely cause was not the readings. On a machine
+that 15 nodes share, a node sees 6 processors, the verifier took half, and the library code of a row (strings, hashes) was excluded from
+the optimizing compiler. The verifier now has a thread per processor at a nice value of 15, which protects commands better than idle cores did.
+
+All on one 8-core virtual machine, one run each unless a range is given:
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| The store [decodes runs](reading-store.md#runs-instead-of-readings) | `VerifierBenchmark 450000 8`, CPU of the second and third run; same root | 23.4-24.6 s | 13.5-13.8 s |
+| C2 also compiles strings and hashes, as the device import needed | Latency at 600,000 devices with an hour of history | 4.0 s | 3.1 s |
+| Rows read and hash their readings in runs | Latency of `result-history` at 1,050,000 devices; the second event was longer, and memtables had left the heap | 12.2 s | 10.9 s |
+
+Creating a Zstandard context per block was 7% of the profile; a read now shares one. We did not time that, or the thread count, alone. What remains is flat: about 12 µs
+for a row's text, hashes and registry lookups, and about 20 µs for its readings, which the controls' two passes decode twice.
+
+The first of those two runs had a 50 s event. Its total was 6.4% above the truth, and its 95% interval (1,300 to 1,466 kWh) missed the true
+1,288 kWh. With 180 s the error was -0.5%. A shed of a few Wh per device is small against a 300 s reading, but we did not rule out a bias.
