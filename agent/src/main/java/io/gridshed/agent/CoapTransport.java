@@ -23,6 +23,9 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     private static final int MAX_BACKOFF_MILLIS = 20_000;
     private static final int MAX_BACKOFF_EXPONENT = 8;
 
+    /** A cancel may be waiting for a curtailed device, which needs up to three exchanges in a row after a restart. */
+    private static final int MAX_CURTAILED_BACKOFF_MILLIS = 5_000;
+
     private final DeviceCore core;
     private final int connectionId;
     private final NodeLinks links;
@@ -241,7 +244,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             exponent /= 2;
         }
         long backoffMillis = (long) roundTrip.getTimeoutMillis() << Math.min(exponent, MAX_BACKOFF_EXPONENT);
-        return core.runtime.addJitter(Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
+        int maxBackoffMillis = core.shadow.holdsCurtailment() ? MAX_CURTAILED_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS;
+        return core.runtime.addJitter(Math.min(backoffMillis, maxBackoffMillis));
     }
 
     /** Returns whether the device still lacks its state or has a backlog, after its link has come up. */

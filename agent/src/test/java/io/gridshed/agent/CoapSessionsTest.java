@@ -165,6 +165,24 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {90_000, 95_000, 100_000, 105_000})
+    void takesAReleaseSoonAfterAnOutageOfEveryNode(int outageMillis) {
+        connectHome();
+        region.setCurtailment();
+        pushFromPrimary();
+        region.getNodes().forEach(node -> node.isUp = false);
+        network.runFor(outageMillis);
+        assertThat(home.agent.isCurtailing()).isTrue();
+
+        region.setRelease(0);
+        for (TestNode node : region.getNodes()) {
+            node.restartProcess();
+            node.isUp = true;
+        }
+        assertThat(network.runUntil(this::hasConfirmedDesired, 60_000)).isLessThan(7_000);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"down", "unavailable", "wrong key", "redirect loop"})
     void backsOffWhileEveryNodeFailsAndRecovers(String fault) {
         connectHome();
