@@ -76,3 +76,4 @@ After the speed work, 1 seed of 10,000 did not converge. A region checked an exe
 the exemption did. The region answered `pending`, relying on the center to extend the exemption to the device's new region. It
 never learns when that has happened, so every replay was `pending` too, with no pending region. The state machine now rejects such
 an entry whole, with the status 404 that the same request gets a moment later, and the operator sends it to the device's new region.
+After that fix, seeds 1 to 10,000 passed at b19617f, 100,001 to 120,000 at 876ba88, and 1 to 16,000 at e422ba8.
