@@ -122,6 +122,25 @@ errors, with the report intervals changed in `LoopRegion` for this comparison on
 | 15-90 s, presence timeout 200 s | 0.4% | 0.6% | 0.9% |
 | 25-175 s, presence timeout 200 s | 0.4% | 0.8% | 1.8% |
 
+## A lower target that released too much
+
+In `long-hold.yaml` at 5M devices, the amend from 800 to 500 MW released 389,000 of 626,000 devices, and the shed fell to 22 MW
+for one round. Four physical runs at 1M measured 17-64% of the new target in that round. The hold's figures had hidden it, since
+they leave out 3 minutes after an amend.
+
+While the shed decays, rounds only add. The gain of a release was therefore still the one measured in the event's first minute,
+when releasing a thermostat changes little, and its weight never fell. That weight now decays by a fifth per round, so the gain
+returns to its prior, which grows with the event's age. The first round then releases too few, and the second has a fresh
+measurement. Closed loop, 300,000 physical devices in one region, true shed in the three rounds after the amend:
+
+| Seed | Before | After |
+|---|---|---|
+| 1 | 119%, 95%, 95% | 132%, 96%, 94% |
+| 2 | 138%, 102%, 101% | 138%, 102%, 101% |
+| 3 | **2%**, 101%, 101% | 136%, 101%, 98% |
+
+The fix has not run on real processes.
+
 ## Shed with no device assigned
 
 A restore drill once showed 0.55 MW measured and no device assigned. We could not repeat that run. The drill exempted most of a

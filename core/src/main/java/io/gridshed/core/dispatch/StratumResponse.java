@@ -17,6 +17,9 @@ record StratumResponse(StratumGains gains, double additionWatts, double releaseW
     /** Older measurements never outweigh this many new ones. */
     private static final double MAXIMUM_WEIGHT = 500;
 
+    /** Per round. The rebound of a release grows during an event, so an old measurement understates it. */
+    private static final double RELEASE_WEIGHT_DECAY = 0.8;
+
     /** An appliance that is idle now may start later, so no stratum is worthless. */
     private static final double MINIMUM_RATED_FRACTION = 0.01;
 
@@ -35,7 +38,9 @@ record StratumResponse(StratumGains gains, double additionWatts, double releaseW
     /** Updates {@code previous} with the reports of the devices that the previous round added and released. */
     static StratumResponse measureResponse(
             StratumDesign design, StratumGains previous, StratumSample sample, double elapsedHours) {
-        StratumGains.Builder gains = previous.toBuilder().clearReleasedPowerWatts();
+        double releaseWeight = RELEASE_WEIGHT_DECAY * previous.getReleaseWeight();
+        StratumGains.Builder gains =
+                previous.toBuilder().clearReleasedPowerWatts().setReleaseWeight(releaseWeight);
         boolean hasControls = sample.controlPower.getCount() > 0;
         double controllableWatts = hasControls ? sample.controllablePower.getMean() : design.getControllableWatts();
         Moments added = sample.curtailed.getNewReports();
@@ -48,9 +53,8 @@ record StratumResponse(StratumGains gains, double additionWatts, double releaseW
         Moments released = sample.released.getNewReports();
         if (previous.hasReleasedPowerWatts() && released.getCount() > 0) {
             double riseWatts = released.getMean() - previous.getReleasedPowerWatts();
-            gains.setReleaseWatts(computeWeightedMean(
-                            previous.getReleaseWatts(), previous.getReleaseWeight(), riseWatts, released))
-                    .setReleaseWeight(Math.min(MAXIMUM_WEIGHT, previous.getReleaseWeight() + released.getCount()));
+            gains.setReleaseWatts(computeWeightedMean(previous.getReleaseWatts(), releaseWeight, riseWatts, released))
+                    .setReleaseWeight(Math.min(MAXIMUM_WEIGHT, releaseWeight + released.getCount()));
         }
         return createResponse(design, gains.build(), controllableWatts, elapsedHours);
     }

@@ -196,6 +196,23 @@ class ClosedLoopTest {
     }
 
     @Test
+    void lowersTargetLateInEventWithoutTrustingEarlyReleases() {
+        var physical = new ClosedLoop(LoopFleet.PHYSICAL, ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
+        physical.runUntil(30);
+        physical.submitEvent(physical.createSpec("E1", 2 * TARGET_WATTS, 30, 1830));
+        physical.runUntil(40);
+        physical.amendTarget("E1", 1.6 * TARGET_WATTS);
+        physical.runUntil(1200);
+
+        physical.amendTarget("E1", TARGET_WATTS);
+        physical.runUntil(1261);
+
+        for (int seconds = 1210; seconds <= 1260; seconds += 10) {
+            assertThat(physical.getSample(seconds).truth().shedWatts()).isGreaterThan(0.7 * TARGET_WATTS);
+        }
+    }
+
+    @Test
     void holdsAssignmentWhileShedIsUnknown() {
         startEvent(loop.createSpec("E1", TARGET_WATTS, 30, 630));
         region.replaceLeader(true);
