@@ -67,3 +67,17 @@ devices made the drain slower.
   those bytes now hold more readings to replay.
 
 Not built: pausing credit while commands are unconfirmed. Uploads are a small share of a node's datagrams.
+
+## Variants, at e422ba8
+
+The same region and machine, one run each, with 0 violations. The cap applied to the one disk that all processes share.
+
+| Scenario | Drain | Dispatch p95, p99 | Cancel p95, p99 | Link up to state, p95 |
+|---|---|---|---|---|
+| `storm-flood` | 39.1 s | 1.6, 2.1 s | 1.3, 1.7 s | 1.3 s |
+| `storm-burst` | 37.7 s | 1.7, 2.6 s | 1.2, 2.4 s | 4.1 s |
+| `storm-burst`, disk capped at 10 MiB/s | 36.2 s | 2.9, 3.9 s | 1.3, 2.1 s | 4.7 s |
+
+The burst's first 2 s saturate the 8 cores, hence its time to state. Under the cap the dispatch was 1.2 s slower. It includes an election,
+whose length varies, and an earlier pair of runs differed by 0.3 s, so we cannot say how much of that is the disk. The simulator's
+readings are mostly constant and compress far better than a meter's, which flatters the capped run.
