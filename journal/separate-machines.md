@@ -40,9 +40,11 @@ p95 and p99 in seconds, with 1.4M of 5M devices selected. One run each, on the s
 |---|---|---|---|---|
 | `c091634` | 4.59, 5.30 | 2.21, 2.59 | 2.24, 2.76 | 1,237 ms |
 | `d087fa9`: simulator warm-up, `max_pushes_per_s: 100000`, JVM options | 2.03, 2.49 | 1.63, 2.05 | 1.74, 2.12 | 174 ms |
+| `e422ba8`, on other machines of the same sizes but for an 8-core center: heartbeats, smaller digests, retransmission changes | 1.94, 2.36 | 1.69, 2.08 | 1.73, 2.15 | 301 ms |
 
-The three changes were made together. The warm-up can only affect the first event, and the later steps show the other two, with whatever
-the commits between them gained.
+The second row's three changes were made together. The warm-up can only affect the first event, and the later steps show the other two, with whatever
+the commits between them gained. We expected heartbeats, which halve the idle datagrams, to shorten the reach time too. Within the
+differences between machines they did not.
 
 **The first event was slow in the simulator, not in the servers.** The packet counters showed the shards receiving their commands within
 0.9 s, and sending almost no confirmation before 2 s. In the second event they answered at once. A shard runs 78,000 first commands on code
@@ -59,8 +61,14 @@ servers' own machines in one run. Each cost a retransmission timeout. `max_pushe
 
 | Commit | Dispatch | Cancel | Returning devices, p95 | Backlog durable |
 |---|---|---|---|---|
-| `7b8f6e7`, without the warm-up | 6.4, 7.6 | 8.4, 11.7 | 8.0 | 97% after 70 s in north and 80% in south; some never |
+| `7b8f6e7`, without the warm-up | 6.4, 7.6 | 8.4, 11.7 | 8.0 | 97% after 70 s in north, and 99% after 80 s in south; some never |
 | `65027cf`: non-voters hold no readings, and entries are compressed | 2.4, 3.4 (the leader failed 1.2 s late, so this is too good) | 6.6, 9.0 | 1.4 | 49.5 s; 99.9% after 40 s |
+| `e422ba8`: heartbeats, and a separate retry budget for offline devices | 2.85, 3.25 | 2.04, 2.40 | 1.27 | 38.1 s |
+| `e422ba8`, one storm, with the voters' disks limited to 20 MiB/s and 1,000 operations a second | 2.42, 2.99 | | 1.37 | 40.4 s |
+| `0b39fff`, `storm-burst.yaml` with the same disks, before the separate budget | 9.5, 11.2 | 4.2, 6.0 | 8.2 | 76.5 s; 98% after 50 s |
+
+The burst filled every link of the region from its first second. It was not repeated on later code, and without the disk limit we cannot
+say how much of that row is the disk.
 
 **Each non-voter made the backlog slower.** The leader of the readings log sent every entry to all nodes, which filled its link for the whole
 drain, and commands queued behind that. With 21 nodes in one region the same code could not even take an hour of readings: 4% of the devices had
@@ -71,7 +79,7 @@ offline each got one push from two nodes, in the same queue as the standby pushe
 code and from arithmetic; we did not trace it.
 
 A partition took effect up to 1.2 s before or after its planned time, which is as long as an election. Later runs therefore stop the leader's
-process at the exact time, and then partition the machine and cut its power.
+process at the exact time, and cut the machine's power 2 to 20 s later.
 
 ## 5M devices in one region
 
@@ -83,8 +91,40 @@ This is the shape of the 20M target, and it ran first on the 21 machines of the 
 - Every node sends every confirmation to all others. At 24 bytes a row that was 250 to 400 Mbit/s per node during a command. Digests now hold differences,
   about 10 bytes a row. Sending non-voters nothing but confirmations would save more, but any node may be asked for a device's status.
 
+## 20M devices
+
+Four regions of 5M ran once at `e422ba8`, with 19 nodes each and 49 shards, and had no violation. Nothing in the code limited the size. **The reach target
+is missed**: 4.2 s (p95) for the first event, 3.0 s for its cancel and 3.9 s for the second event. That is worse than one such region had been, so this run
+shows no gain from the smaller digests, although a node sent 80 to 180 Mbit/s during a command instead of 250 to 400.
+
+- A round's entry again held the leaders' links for half a second. The slowest region applied its first command after 1.1 to 1.3 s, and one 4-core
+  non-voter that we examined began to push only after 1.75 s. Deriving the strata from the registry, or relaying the entry through a tree of nodes, would remove most of that.
+- Every node applies every command and every confirmation of its region, so that work does not shrink as nodes are added. 4-core nodes are too small for it.
+- The hardware was less than proportional: 76 region nodes instead of 84, and 49 shards instead of 68. The median shard's lag was 0.37 s (p99), five shards
+  had 1.9 to 3.7 s, and the shards' machines dropped 2.7M datagrams. Part of the miss is thus the simulator's, and we cannot say how much.
+
 ## A whole cell loses power
 
 At `d087fa9` the north cell (1.8M devices, 7 nodes) applied a waiting cancel 14.7 s after power returned, and 95% of its curtailed devices had confirmed
 it after 51 s. Its devices retried at about 1M datagrams a second, which filled every link and took 2 cores of each machine before any server was running.
 A 4-core node needed 33 s to start.
+
+At `0b39fff`, with heartbeats, and 130 s after a storm, the same figures were 18.5 s and 48.5 s. The retries had fallen to about 550,000 a second.
+
+## Three appliance hours
+
+`long-hold.yaml` ran once at 5M (`87845d2`), on 62 cores of servers and 8 shards. **One shard's machine was lost at about 1,610 s of the event's 1,800**, with
+its history, and there was no time to repeat the run. Shards are equal samples, so the figures come from the other seven:
+
+- Their true shed times 8/7 was within 0.8% of the target in 21 of minutes 4 to 25. Minutes 26 to 28 cannot be judged.
+- The result rows of their devices sum to 234,998 kWh, against a true 235,048 kWh.
+- The other minute was 17% low. When the target fell from 800 to 500 MW, one round released 389,000 of 626,000 devices. Their rebound took the shed to
+  about 20 MW, the next round added 290,000, and the target held again 20 s after the amend. A minute's mean hides how deep that is.
+  `6d28728` changed the estimate behind that release, and has run only in the closed loop.
+
+## Limits of these measurements
+
+- Every figure is one run. Machines differ in speed, and the final runs used other machines than the earlier ones.
+- Reach time compares the operator's clock with each shard's. They differed by up to 50 ms on machines started for the run, and by up to 215 ms after
+  100 minutes.
+- The simulator's readings compress better than real ones, which favors the backlog's time.
