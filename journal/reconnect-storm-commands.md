@@ -33,3 +33,8 @@ scenario has one burst per storm, so the two figures do not give this change's o
 kernel dropped about 900,000 datagrams in the first 10 s, and returning devices took 20 s (p95). Our reading is a feedback loop:
 replies queue for longer than a device's first timeouts, only the replies to its last two attempts count, and after four timeouts it
 starts a handshake with another node.
+
+We tried letting a returning device's first three timeouts double again. The one run was far worse (61 s), but it says nothing about
+the change: the machine needed 16 cores instead of 10 for the same idle traffic before the storm began. It does show that with
+that much less CPU, this storm also delays commands, to 27 s in the worst region. The change is not kept. The next things to try are
+accepting replies to older attempts, and a cheap "retry later" from a node whose request queue is long.
