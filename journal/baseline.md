@@ -44,3 +44,30 @@ These runs are here because they failed, or nearly did, and each failure changed
 Two faults showed only under starvation: retransmissions multiplied the load that caused them, and the controller wound up while
 commands were delayed. Both were fixed afterwards; on `f569df0` and the 32-core machine, beside a test run, reach p95 was 1.7 s. The lesson for measuring is that a figure taken on a shared
 machine says more about the machine than about the commit.
+
+## Against later code on 8 cores
+
+400,000 devices were the largest of the sizes run to the end that the baseline carried on an 8-core virtual machine (AMD EPYC,
+family 26). At 800,000 its cancel never reached 95%, and the checker found 58 violations, which we did not investigate. A run at
+600,000 was stopped for time. The two versions ran in turn, with 0 violations in every run:
+
+```sh
+./gridshed scenario run scenarios/peak-event.yaml --device-count 400000 --output DIR --set duration_s=135 --set 'timeline=[
+  {at_s: 10, action: submit_event, event_id: E1, scope: all, target_mw: 450, end_at_s: 3630},
+  {at_s: 40, action: cancel_event, event_id: E1}, {at_s: 130, action: request_results, event_id: E1}]'
+```
+
+| Measure, one value per run | Baseline | 9dd3e89 | Second machine: baseline | e422ba8 |
+|---|---|---|---|---|
+| Reach of 111,000 devices, p95, s | 7.3, 18.4, 21.5 | 1.6, 3.3, 2.7 | 24.1, 17.2 | 2.6, 2.4 |
+| Cancel, p95, s | 3.3, 27.1, 9.6 | 1.2, 2.2, 2.4 | 26.5, 17.6 | 1.6, 1.4 |
+| Connect and upload an hour of readings, s | 158, 315, 275 | 51, 113, 82 | 279, 279 | 78, 79 |
+| Result published, s | 8.7, 12.7, 12.6 | 3.8, 6.4, 4.6 | 10.4, 7.6 | 5.6, 5.2 |
+| Its error, % | +7.5, -2.1, +4.0 | 0.0, +4.1, +1.5 | +5.6, -4.0 | +1.2, +1.3 |
+| Server CPU in the 135 s, from `/proc`, s | 491, 686, 640 | 275, 433, 435 | 671, 628 | 406, 377 |
+| Peak resident set of all servers, GB | 10.1, 11.1, 11.9 | 8.1, 8.5, 8.3 | 12.1, 11.4 | 8.3, 8.3 |
+| Live heap per device and node, from `jcmd`, mostly fixed cost, bytes | 1,059, 1,167, 1,082 | 813, 832, 839 | 1,148, 1,146 | 857, 841 |
+| Simulator's lag, p99, s | 2.2, 15.9, 7.4 | 0.1, 0.4, 0.3 | 16.5, 9.6 | 0.1, 0.1 |
+
+Each version ran with its own simulator, and the baseline saturates the machine, so the times compare whole runs and not the
+servers alone. The event lasts 30 s, half of a reading interval, so the result's error says little about a real event.

@@ -36,9 +36,8 @@ safe. Routers with timeouts spread evenly over 30 to 180 s, 300 devices, one hou
 | 50,000 | 180 | 300 of 300 |
 | 100,000 | 133 | 300 of 300 |
 
-Adapting cuts idle traffic by 57%. It is off because the controller measures shed from the energy counters in syncs, and the
-effect of measurements up to four times older has not been measured. That comparison, on a real cluster, is still open. A likely
-better design adapts only the standby, or returns to 25 s during an event.
+Adapting cuts idle traffic by 57%. It is off, because [on real processes](runtime-trade-offs.md#fixed-or-adaptive-keepalive)
+it saved no measurable CPU beside heartbeats.
 
 [burst-on-one-machine.md](burst-on-one-machine.md) has the later choice of heartbeats.
 

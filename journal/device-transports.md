@@ -8,7 +8,8 @@ compared on the same scenario. [docs/performance.md](../docs/performance.md#mqtt
 
 ## Measurements
 
-One run each on 8-core virtual machines: `mqtt-storm.yaml` (54,000 devices, three nodes) and `mqtt-commands.yaml` (15,000).
+One run each on 8-core virtual machines: `mqtt-storm.yaml` (54,000 devices, three nodes) and `mqtt-commands.yaml` (15,000),
+which [a better method](peer-comparison.md) has since replaced.
 
 | Measure | MQTT | CoAP |
 |---|---|---|

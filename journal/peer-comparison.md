@@ -26,6 +26,9 @@ left on in Mosquitto. Four backend connections keep 500 commands each in flight.
 conda-forge took the same CPU (87 and 83 µs per command, 639 and 638 µs per reconnect, one run each), but 2.0.20 held 29 kB per
 device against 15 kB, so the comparison uses 2.0.11.
 
+Three repeats over MQTT then lay within 77-81 µs per command. One figure is still noisy: the net cost of a CoAP reconnect at 15,000
+devices (70-178 µs), of which the idle cost is the larger part.
+
 ## Cutting the cost of the MQTT transport
 
 `bench-brokers mqtt --repeat-count 1`, one run per row on one 8-core virtual machine. Each row includes those above it. The
@@ -43,12 +46,12 @@ first row repeated at an earlier commit, under a profiler, gave 99 and 1,352 µs
   hybrid. The last row's three changes were not measured apart.
 - **We expected most from the compiler, and commands gained nothing.** The profile is flat, and its hottest Java methods are the
   first to touch each object of a connection, which suggests cache misses: a pass over 5,000 connections reuses nothing.
-- **The longer compiler list also hurt CoAP**, which runs on the same Netty classes: a first event at 400,000 devices took 3.9, 2.5
-  and 5.6 s (p95) with it, against 2.9, 1.6 and 3.0 s in the next run without it, and later steps were about equal. We take that
+- **The longer compiler list also hurt CoAP**, which runs on the same Netty classes: a first event at 400,000 devices took 3.9, 2.5,
+  5.6 and 4.1 s (p95) with it, against 2.9, 1.6, 3.0 and 3.7 s in the next run without it, and later steps were about equal. We take that
   for compilation during the event, and restored the short list. A node with four cores of its own compiles everything anyway.
 - What remains of a command in the MQTT threads: 41% kernel (the TCP send alone is 31%, with loopback delivery), 10% BoringSSL,
   about 11% JSON, and the rest Netty's pipeline and buffers. The kernel's share alone is over half of the 28 µs that a third
-  of Mosquitto's cost allows, and the fixed cost of a step adds about 17 µs at this size (CoAP: 39 µs at 15,000 devices, 22 at
+  of Mosquitto's cost allows, and the fixed cost of a step adds about 25 µs at this size (CoAP: 43 µs at 15,000 devices, 18 at
   200,000). A codec of our own could not close that gap, so we did not write one.
 
 ## Mistakes

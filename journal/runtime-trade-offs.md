@@ -5,7 +5,8 @@
 [device-sessions.md](device-sessions.md) and [gateway-push.md](gateway-push.md) chose in virtual time, where processing is free,
 and [shared-machine.md](shared-machine.md) left the collector open. These runs repeat the choices with 15 server processes.
 
-Each table is from one 8-core virtual machine (AMD EPYC, family 26), with the variants in turn, three times, at 22bf857. About
+Each table is from one 8-core virtual machine (AMD EPYC, family 26), with the variants in turn, three times, at 22bf857
+unless stated. About
 111,000 of 400,000 devices are commanded. Every run had 0 violations. A cell lists one value per run. **The machines' speed varied
 by about 30% from run to run**, so only a difference that holds in every run means anything.
 
@@ -31,7 +32,8 @@ are `--set fleet.session_count=1` and `--set 'cluster.settings.gateway={push_mod
 
 The second session costs about 12% more CPU, and removes the failure from the reach time. With one session, over 1% of the
 selected devices had not confirmed when the run ended, 40 s later; virtual time had predicted 29 s (p95) for the failed node's devices. Pushing from both
-nodes won 0.24 s in virtual time, and wins nothing here, where datagrams wait for a core.
+nodes won 0.24 s in virtual time, and wins nothing here, where datagrams wait for a core. With heartbeats (9dd3e89, two runs on
+the slowest machine), the delayed standby took 2.6 and 2.2 s in the worst region after the power loss.
 
 ## The garbage collector
 
@@ -59,3 +61,19 @@ smaller resident set. Heaps here are about 100 MB; the pauses of larger ones wer
 
 Batching saves a quarter of the CPU, and its 5 ms of mean delay per hop cannot be seen: cancels and second events were faster
 with it in every run.
+
+## Fixed or adaptive keepalive
+
+At e4ccb53, where three of four keepalives are heartbeats without a reply in both variants. The timeline lasts 380 s: 180 s in which
+devices probe their routers, an event, and its cancel at 365 s. A run takes 9 minutes, so each pair ran on a machine of its own.
+Adaptive is `--set fleet.max_keepalive_s=75` with `presence_timeout: PT160S` and `silent_session_s: 165`.
+
+| Variant | Event | Cancel | CPU | Cores in the minute before the event | Largest error of true shed in a minute |
+|---|---|---|---|---|---|
+| **Fixed 25 s** | 1.7, 3.1, 2.1 | 1.4, 1.6, 1.4 | 708, 1,059, 898 | 1.7, 2.7, 2.3 | 0.7, 2.8, 1.3% |
+| Adaptive, up to 75 s | 2.1, 2.4, 1.6 | 1.2, 1.8, 1.2 | 707, 1,074, 836 | 1.8, 2.8, 2.1 | 1.1, 2.1, 1.9% |
+
+No difference holds in all three pairs. We had feared for control accuracy and expected a clear saving, and saw neither. At this
+size the fixed cost of 15 processes and the uploads hide the keepalives, and the first six minutes still contain the probes, so
+these runs do not rule out a gain at 5M devices. The fixed interval stays: it has no window in which a failed probe leaves the
+standby unreachable.

@@ -85,8 +85,8 @@ are seconds, with one value per run; reach is p95.
 | Only the primary pushes | 109, 115 | 2.7, 3.9 | 2.5, 2.2 | 2.9, 2.4 |
 
 - The compiler list is the clearest gain, in one pair of runs.
-- **We assumed that the parallel collector was faster, and it was not**: G1 was ahead in 8 of 9 pairs, mostly by 0.1 s. The default
-  has not changed, because all 5M runs used it. Compare them at that size next.
+- **We assumed that the parallel collector was faster, and it was not**: G1 was ahead in 8 of 9 pairs, mostly by 0.1 s. A
+  [later comparison](runtime-trade-offs.md#the-garbage-collector) came out the other way round.
 - Polling saves about 1.3 cores: the servers used 2.0-3.4 before a step, against 3.2-4.8 with a wake-up per datagram.
 - The barrier interval and the push modes are within the noise here. [gateway-push.md](gateway-push.md) shows what a standby
   gains when a node fails.
