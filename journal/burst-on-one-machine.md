@@ -59,6 +59,16 @@ push and confirmation, from the history, showed what each was for:
   2 s, and the estimate of that delay, which extends every timeout, outlasted the queue. Meanwhile uploads timed out and came back.
 - **At e422ba8** 98% of second pushes had left by 3.2 s.
 
+## Three alternating runs
+
+`./gridshed bench --set telemetry.history_h=0` at 5M, on another, otherwise idle 32-core machine. Reach p95 in seconds, one value per
+run. The host delayed that machine's vCPUs during the first run of c091634.
+
+| Commit | First event | Cancel | Second event | CPU-seconds of the whole run |
+|---|---|---|---|---|
+| c091634 | 6.1, 10.3, 7.0 | 8.2, 8.2, 5.2 | 14.5, 5.7, 5.7 | 8,300, 5,600, 5,260 |
+| ee08f1f | 3.4, 3.7, 4.4 | 3.3, 2.7, 3.9 | 5.6, 5.0, 3.2 | 3,790, 3,800, 4,060 |
+
 ## Wrong guesses
 
 - We took 3.6M devices on 23 cores for a scale model of 5M on 32. The last 9 cores added only 15-35% of throughput. Builds had
