@@ -36,6 +36,10 @@ upload replaces the primary's heartbeat. The status still arrives at least every
 after up to 100 s instead of 25 s. Its other node reaches it meanwhile, and the handshakes after a failure spread over four
 times as long. A device with one session, a curtailment or a backlog keeps full syncs with its primary.
 
+We missed that readings go to the primary alone. After a leader's power loss, a small end-to-end test verified 19% too little, 30 s
+after its cancel. Our diagnosis: uploads kept going to the dead node. An unanswered upload now starts a full sync. That change came
+after all figures below, and adds about one sync per ten uploads at 5% loss.
+
 ## Each step
 
 Reach p95 in seconds, for events and then for cancels.

@@ -122,6 +122,10 @@ final class ReadingUploader {
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
             deadlineMillis = nowMillis + (isDraining ? BACKLOG_TIMEOUT_MILLIS : CURRENT_TIMEOUT_MILLIS);
+            if (attemptCount > 0 && !isDraining) {
+                // Heartbeats do not reveal a failed primary, and results would wait for these readings.
+                transport.requestSync(nowMillis);
+            }
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

@@ -65,6 +65,18 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @Test
+    void leavesFailedPrimaryAfterOneUnansweredUpload() {
+        for (int seed = 1; seed <= 8; seed++) {
+            createWorld(seed, SETTINGS.withReadingIntervalSeconds(5));
+            connectHome();
+            network.runFor(30_000);
+            region.getNode(0).isUp = false;
+            assertThat(network.runUntil(() -> region.getNode(1).isPrimary, 120_000))
+                    .isLessThan(35_000);
+        }
+    }
+
+    @Test
     void takesPushFromStandbyWhilePrimaryIsDown() {
         connectHome();
         network.runFor(100_000);
