@@ -37,8 +37,9 @@ after up to 100 s instead of 25 s. Its other node reaches it meanwhile, and the 
 times as long. A device with one session, a curtailment or a backlog keeps full syncs with its primary.
 
 We missed that readings go to the primary alone. After a leader's power loss, a small end-to-end test verified 19% too little, 30 s
-after its cancel. Our diagnosis: uploads kept going to the dead node. An unanswered upload now starts a full sync. That change came
-after all figures below, and adds about one sync per ten uploads at 5% loss.
+after its cancel. Uploads kept going to the dead node. An unanswered upload now starts a full sync. Three runs each: -7%, -10% and -15%
+without that, and +6%, +4% and +5% with it. We have not explained the remaining excess in this 25 s event. The change came after
+all figures below, and adds about one sync per ten uploads at 5% loss.
 
 ## Each step
 
