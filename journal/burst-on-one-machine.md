@@ -1,4 +1,4 @@
-# From 6 s to 3 s: a burst of 1.4M commands on one machine
+# Shortening a burst of 1.4M commands on one machine
 
 **Problem.** At c091634, 5M devices on a 32-vCPU machine took 6.3 s (p95) for a first event, 3.9 s for its cancel and 6.5 s
 for a second event, against a target of 3 s. [shared-machine.md](shared-machine.md) has the work up to that commit.
@@ -74,6 +74,17 @@ run. The host delayed that machine's vCPUs during the first run of c091634.
 | c091634 | 6.1, 10.3, 7.0 | 8.2, 8.2, 5.2 | 14.5, 5.7, 5.7 | 8,300, 5,600, 5,260 |
 | ee08f1f | 3.4, 3.7, 4.4 | 3.3, 2.7, 3.9 | 5.6, 5.0, 3.2 | 3,790, 3,800, 4,060 |
 
+A second series, on another such machine:
+
+| Commit | First event | Cancel | Second event |
+|---|---|---|---|
+| ee08f1f | 3.4, 4.3, 4.1 | 3.3, 4.2, 3.1 | 3.9, 3.9, 3.5 |
+| eec9cec, which includes e422ba8 | 3.4, 3.7, 5.0 | 3.3, 4.4, 3.3 | 3.2, 3.8, 3.0 |
+
+**So the single run at e422ba8 was our best, and overstates the last two steps.** Much of its gain came from the absence of builds.
+On an idle machine those steps gain about 0.4 s for a second event, and nothing that we can show for a first event or a cancel.
+The target of 3 s is missed.
+
 ## Wrong guesses
 
 - We took 3.6M devices on 23 cores for a scale model of 5M on 32. The last 9 cores added only 15-35% of throughput. Builds had
@@ -87,4 +98,4 @@ run. The host delayed that machine's vCPUs during the first run of c091634.
   would hold about three. We estimate 7% of the machine, for Linux-only socket code. A server cannot use it, since real devices
   do not share an address.
 - The simulator pauses for 0.2-0.35 s for a young collection every 10-15 s, and that is charged to the servers.
-- A first event is about 0.5 s slower than later ones.
+- A first event is about 0.5 s slower than later ones, and costs the servers about 20 µs more per command.
