@@ -33,6 +33,11 @@ export function createEventPage(context, parameters) {
     roundCount *= 2;
     context.renderConsole();
   };
+  let showsChangesOnly = false;
+  const toggleRoundFilter = () => {
+    showsChangesOnly = !showsChangesOnly;
+    context.renderConsole();
+  };
   return {
     title: `Event ${eventId}`,
     resources: [resource],
@@ -43,7 +48,11 @@ export function createEventPage(context, parameters) {
         renderResource(resource, (liveEvent) => [
           renderEventPanel(context, liveEvent, resource.isStale()),
           renderPanel("Regions", renderRegions(liveEvent.status)),
-          renderPanel("Rounds, newest first", renderRounds(context, liveEvent, roundCount, showMoreRounds)),
+          renderPanel(
+            showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
+            renderRounds(context, liveEvent, showsChangesOnly, roundCount, showMoreRounds),
+            renderButton(showsChangesOnly ? "Show all rounds" : "Show changes only", toggleRoundFilter, "small"),
+          ),
         ]),
       ];
     },
@@ -84,14 +93,16 @@ function renderRegions(status) {
 /**
  * @param {Context} context
  * @param {LiveEvent} liveEvent
+ * @param {boolean} showsChangesOnly
  * @param {number} maxCount
  * @param {() => void} showMoreRounds
  */
-function renderRounds(context, { status: { event }, history }, maxCount, showMoreRounds) {
+function renderRounds(context, { status: { event }, history }, showsChangesOnly, maxCount, showMoreRounds) {
   const rounds = Object.keys(event.shares_mw)
     .flatMap((region) =>
       history
         .getRounds(region)
+        .filter((round) => !showsChangesOnly || changesDevices(round))
         .slice(-maxCount - 1)
         .map((round) => ({ region, ...round })),
     )
@@ -110,14 +121,23 @@ function renderRounds(context, { status: { event }, history }, maxCount, showMor
       ["Released", (round) => formatNumber(round.released_count), "number"],
       context.isCenter && [
         "Devices",
-        ({ region, round, added_count, released_count }) =>
-          added_count + released_count > 0
-            ? renderButton("CSV", () => downloadRoundDevices(context, event.event_id, region, round), "small")
+        (round) =>
+          changesDevices(round)
+            ? renderButton(
+                "CSV",
+                () => downloadRoundDevices(context, event.event_id, round.region, round.round),
+                "small",
+              )
             : undefined,
       ],
     ]),
     html.div({ class: "panel-footer" }, rounds.length > maxCount && renderButton("Show more", showMoreRounds)),
   ];
+}
+
+/** @param {Api.RoundStatus} round */
+function changesDevices(round) {
+  return round.added_count + round.released_count > 0;
 }
 
 /**

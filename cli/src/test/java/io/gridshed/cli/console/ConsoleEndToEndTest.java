@@ -234,6 +234,9 @@ class ConsoleEndToEndTest {
         assertThat(tab.page.locator("path.measured").getAttribute("d")).contains("L");
         tab.inspectPage("event");
 
+        // Once the target holds, rounds without a change push the others out of the table.
+        tab.clickButton("Show changes only");
+        tab.awaitCount("[aria-label=Rounds] tbody tr:not(:has(button))", 0);
         Path roundFile = tab.page
                 .waitForDownload(() -> tab.findButton("CSV").first().click())
                 .path();
