@@ -1,5 +1,7 @@
 package io.gridshed.center;
 
+import java.util.stream.IntStream;
+import io.gridshed.api.operator.ProgramLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +103,21 @@ class ReconciliationTest {
         OperationResponse replay = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
         assertThat(replay.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(south.events.get("E1").getIsCancelled()).isTrue();
+    }
+
+    @Test
+    void keepsEachOfConcurrentProgramUpdates() {
+        services.programs().putProgram(createCaller("put"), "summer", new ProgramLimits(1, 60L, 60L, null));
+        List<ProgramLimits> updates =
+                List.of(new ProgramLimits(15, null, null, null), new ProgramLimits(null, null, 0L, null));
+
+        IntStream.range(0, updates.size()).parallel().forEach(index -> services.programs()
+                .updateProgram(createCaller("update-" + index), "summer", updates.get(index)));
+
+        var program = north.appliedChanges.getLast().getPutProgram();
+        assertThat(program.getMaxEventsPerSeason()).isEqualTo(15);
+        assertThat(program.getMaxEventDurationMillis()).isEqualTo(60_000);
+        assertThat(program.getMinRestMillis()).isZero();
     }
 
     @Test

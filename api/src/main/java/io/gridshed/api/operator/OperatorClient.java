@@ -243,6 +243,12 @@ public final class OperatorClient implements AutoCloseable {
                 ApiRequest.createRequest("PUT", "/v1/programs/{}", name).withJson(limits));
     }
 
+    public OperationResponse updateProgram(String idempotencyKey, String name, ProgramLimits limits) {
+        return sendChange(
+                idempotencyKey,
+                ApiRequest.createRequest("PATCH", "/v1/programs/{}", name).withJson(limits));
+    }
+
     public TokenDetails issueToken(String idempotencyKey, TokenRequest request) {
         return sendRequest(
                 ApiRequest.createRequest("POST", "/v1/tokens").withJson(request).withIdempotencyKey(idempotencyKey),

@@ -4,7 +4,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The limits for the devices of a program. An absent field means no limit.
+ * The limits for the devices of a program. An absent field means no limit, or in a PATCH request no change.
  *
  * @param maxEventDurationS counted from a device's first curtailment in the event
  * @param minRestS between the release from one event and the selection for another

@@ -204,9 +204,17 @@ public final class CenterRoutes {
                         "PUT",
                         "/v1/programs/{name}",
                         Role.ADMINISTRATOR,
-                        "Set a program's limits",
+                        "Replace all limits of a program",
                         ProgramLimits.class,
                         (request, body) -> programs.putProgram(
+                                Caller.fromRequest(request), request.getPathParameter("name"), body)),
+                defineChange(
+                        "PATCH",
+                        "/v1/programs/{name}",
+                        Role.ADMINISTRATOR,
+                        "Change the given limits of a program, and keep the others",
+                        ProgramLimits.class,
+                        (request, body) -> programs.updateProgram(
                                 Caller.fromRequest(request), request.getPathParameter("name"), body)),
                 Route.defineRoute("GET", "/v1/programs", Role.VIEWER, "List programs")
                         .respondWithPage(

@@ -1,5 +1,8 @@
 package io.gridshed.center.service;
 
+import java.time.Instant;
+import java.util.Optional;
+import io.gridshed.core.center.proto.UpdateProgram;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -30,9 +33,7 @@ public final class ProgramService {
 
     /** Creates the program, or replaces all of its limits. */
     public OperationResponse putProgram(Caller caller, String name, ProgramLimits limits) {
-        Checks.checkInput(
-                DeviceIdTable.isValidId(name),
-                "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
+        checkName(name);
         Program program = Program.newBuilder()
                 .setName(name)
                 .setMaxEventsPerSeason(requireNonNullElse(limits.maxEventsPerSeason(), 0))
@@ -48,6 +49,22 @@ public final class ProgramService {
         return runner.awaitDelivery(decision, settings.deliveryTimeout());
     }
 
+    /** Creates the program, or changes the limits that are present in {@code limits} and keeps the others. */
+    public OperationResponse updateProgram(Caller caller, String name, ProgramLimits limits) {
+        checkName(name);
+        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(name);
+        Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
+        Optional.ofNullable(limits.maxEventDurationS()).ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
+        Optional.ofNullable(limits.minRestS()).ifPresent(seconds -> update.setMinRestMillis(seconds * 1000));
+        Optional.ofNullable(limits.seasonStart()).map(Instant::toEpochMilli).ifPresent(update::setSeasonStartMillis);
+        Decision decision = runner.commitRequest(
+                caller,
+                "update_program",
+                new ProgramDefinition(name, limits),
+                operation -> operation.setUpdateProgram(update));
+        return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
     /** Lists the programs by name. */
     public Page<ProgramDefinition> listPrograms(PageRequest page) {
         return Page.collectPage(
@@ -56,6 +73,12 @@ public final class ProgramService {
                 page.limit(),
                 Program::getName,
                 ProgramService::describeProgram);
+    }
+
+    private static void checkName(String name) {
+        Checks.checkInput(
+                DeviceIdTable.isValidId(name),
+                "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
     }
 
     private static ProgramDefinition describeProgram(Program program) {

@@ -60,18 +60,10 @@ public final class ProgramCommand {
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            ProgramLimits current =
-                    client.listAll(ApiRequest.createRequest("GET", "/v1/programs"), ProgramDefinition.class).stream()
-                            .filter(program -> !shouldClear && program.name().equals(name))
-                            .map(ProgramDefinition::limits)
-                            .findFirst()
-                            .orElse(new ProgramLimits(null, null, null, null));
-            var limits = new ProgramLimits(
-                    maxEventsPerSeason == null ? current.maxEventsPerSeason() : maxEventsPerSeason,
-                    maxEventDurationS == null ? current.maxEventDurationS() : maxEventDurationS,
-                    minRestS == null ? current.minRestS() : minRestS,
-                    seasonStart == null ? current.seasonStart() : seasonStart);
-            return client.putProgram(idempotencyKey, name, limits);
+            var limits = new ProgramLimits(maxEventsPerSeason, maxEventDurationS, minRestS, seasonStart);
+            return shouldClear
+                    ? client.putProgram(idempotencyKey, name, limits)
+                    : client.updateProgram(idempotencyKey, name, limits);
         }
     }
 

@@ -244,6 +244,7 @@ public final class CenterState {
             case RELEASE_DEVICES -> enrollment.releaseDevices(requestId, request.getReleaseDevices());
             case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
+            case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);

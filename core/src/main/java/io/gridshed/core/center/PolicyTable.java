@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.region.proto.Program;
@@ -40,6 +41,25 @@ public final class PolicyTable {
         putProgram(program);
         cells.getRegions().forEach(region -> sendProgram(region, requestId, program));
         return Decisions.acceptForRegions(cells.getRegions());
+    }
+
+    /** Merges in log order, so that concurrent updates of different limits all take effect. */
+    Decision updateProgram(String requestId, UpdateProgram update) {
+        Program.Builder program = programs.getOrDefault(update.getName(), Program.getDefaultInstance()).toBuilder()
+                .setName(update.getName());
+        if (update.hasMaxEventsPerSeason()) {
+            program.setMaxEventsPerSeason(update.getMaxEventsPerSeason());
+        }
+        if (update.hasMaxEventDurationMillis()) {
+            program.setMaxEventDurationMillis(update.getMaxEventDurationMillis());
+        }
+        if (update.hasMinRestMillis()) {
+            program.setMinRestMillis(update.getMinRestMillis());
+        }
+        if (update.hasSeasonStartMillis()) {
+            program.setSeasonStartMillis(update.getSeasonStartMillis());
+        }
+        return defineProgram(requestId, program.build());
     }
 
     Decision issueToken(TokenRecord token) {
