@@ -74,7 +74,7 @@ function renderRegionAlert(context, region) {
   const isCutOff = region.state === "unreachable";
   const contactAge = region.last_contact && formatDuration(context.getNowMillis() - Date.parse(region.last_contact));
   return renderAlert(
-    isCutOff || region.state === "needs_rebuild" ? "critical" : "warning",
+    isCutOff || /^needs_rebuild$|_rolled_back$/.test(region.state) ? "critical" : "warning",
     isCutOff ? `Region ${region.region} is cut off` : `Region ${region.region}: ${formatConstant(region.state)}`,
     `${isCutOff ? "A cancel from here does not reach it." : (region.detail ?? "")} ${pendingText}`,
     isCutOff && (contactAge ? `Last contact ${contactAge} ago` : "No contact so far"),

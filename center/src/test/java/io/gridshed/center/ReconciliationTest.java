@@ -1,7 +1,5 @@
 package io.gridshed.center;
 
-import java.util.stream.IntStream;
-import io.gridshed.api.operator.ProgramLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,13 +12,17 @@ import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.Scope;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.log.CenterReplica;
@@ -40,6 +42,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,13 +109,70 @@ class ReconciliationTest {
     }
 
     @Test
+    void answersAPollFromEarlierFiguresUntilAChangeIsAcknowledged() {
+        createEvent();
+        Duration maxAge = Duration.ofHours(1);
+        assertThat(services.events().getEventStatus("E1", 0, maxAge).ageMs()).isZero();
+        south.isEventStatusFailing = true;
+
+        assertThat(services.events().getEventStatus("E1", 0, maxAge).regions()).hasSize(2);
+        assertThat(services.events()
+                        .getEventStatus("E1", 0, Duration.ofNanos(1))
+                        .unreachableRegions())
+                .containsExactly("south");
+
+        services.events().amendEvent(createCaller("amend"), "E1", new AmendRequest(1.5, null, null, true));
+        EventStatus status = services.events().getEventStatus("E1", 0, maxAge);
+        assertThat(status.unreachableRegions()).containsExactly("south");
+        assertThat(status.regions()).extracting(RegionEventStatus::shareMw).containsExactly(0.75);
+    }
+
+    @Test
+    void reportsACellThatHasLostAConfirmedEntryAndStillDeliversACancel() {
+        createEvent();
+        long confirmedIndex = south.appliedIndex.getAndSet(0);
+
+        waitForState("south", ClusterHealth.RegionState.CELL_ROLLED_BACK);
+        south.appliedIndex.set(confirmedIndex);
+
+        assertThat(services.events()
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE)
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(services.regions().getHealth().regions())
+                .extracting(ClusterHealth.Region::state)
+                .containsExactly(ClusterHealth.RegionState.READY, ClusterHealth.RegionState.CELL_ROLLED_BACK);
+    }
+
+    @Test
+    void acknowledgesNoRegistryChangeAfterARollbackOfTheCenter(@TempDir Path snapshotDirectory) throws IOException {
+        var limits = new ProgramLimits(1, null, null, null);
+        var oldState = new CenterStateMachine(new ResultVersionChains());
+        InMemoryLog oldLog = log.restoreInto(oldState, snapshotDirectory);
+        services.programs().putProgram(createCaller("lost"), "lost", limits);
+        reconciler.close();
+
+        startLeader(oldState, oldLog);
+
+        waitForState("north", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        waitForState("south", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        assertThat(shortTimeoutServices
+                        .programs()
+                        .putProgram(createCaller("new"), "new", limits)
+                        .pendingRegions())
+                .containsExactly("north", "south");
+    }
+
+    @Test
     void keepsEachOfConcurrentProgramUpdates() {
         services.programs().putProgram(createCaller("put"), "summer", new ProgramLimits(1, 60L, 60L, null));
         List<ProgramLimits> updates =
                 List.of(new ProgramLimits(15, null, null, null), new ProgramLimits(null, null, 0L, null));
 
-        IntStream.range(0, updates.size()).parallel().forEach(index -> services.programs()
-                .updateProgram(createCaller("update-" + index), "summer", updates.get(index)));
+        IntStream.range(0, updates.size())
+                .parallel()
+                .forEach(index -> services.programs()
+                        .updateProgram(createCaller("update-" + index), "summer", updates.get(index)));
 
         var program = north.appliedChanges.getLast().getPutProgram();
         assertThat(program.getMaxEventsPerSeason()).isEqualTo(15);
@@ -171,9 +231,11 @@ class ReconciliationTest {
         waitUntil()
                 .until(() -> south.events.get("E1").getTargetWatts() == 200_000
                         && north.events.get("E1").getTargetWatts() == 800_000);
-        assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isZero();
+        assertThat(services.events().getEventStatus("E1", 0, Duration.ZERO).shortfallMw())
+                .isZero();
         north.capacityWatts = 500_000;
-        assertThat(services.events().getEventStatus("E1", 0).shortfallMw()).isEqualTo(0.25);
+        assertThat(services.events().getEventStatus("E1", 0, Duration.ZERO).shortfallMw())
+                .isEqualTo(0.25);
     }
 
     @Test
@@ -222,6 +284,10 @@ class ReconciliationTest {
                         .createEvent(createCaller("create"), request)
                         .effectiveRegions())
                 .containsExactly("north", "south");
+    }
+
+    private void waitForState(String region, ClusterHealth.RegionState state) {
+        waitUntil().until(() -> services.regions().getRegionHealth(region).state() == state);
     }
 
     private static Outcome exemptDevice(CenterServices center, String deviceId) {

@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
+    final AtomicLong appliedIndex = new AtomicLong();
+    volatile boolean isEventStatusFailing;
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
@@ -36,6 +39,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                 observer,
                 () -> RegionStatus.newBuilder()
                         .setCellId("cell")
+                        .setAppliedIndex(appliedIndex.get())
                         .setEpoch(
                                 appliedChanges.isEmpty()
                                         ? 0
@@ -63,6 +67,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
             EventSpec applied = events.merge(
                     spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
             return DeliverEventResponse.newBuilder()
+                    .setResult(ControlResult.newBuilder().setLogIndex(appliedIndex.incrementAndGet()))
                     .setAppliedRevision(applied.getRevision())
                     .build();
         });
@@ -85,9 +90,14 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
+        if (isEventStatusFailing) {
+            observer.onError(Status.INTERNAL.asException());
+            return;
+        }
         sendResponse(
                 observer,
                 () -> RegionEventStatus.newBuilder()
+                        .setAppliedIndex(appliedIndex.get())
                         .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
                         .setLastRound(RoundStatus.newBuilder()
                                 .setMeasurement(RoundMeasurement.newBuilder().setCapacityWatts(capacityWatts)))

@@ -15,7 +15,11 @@ public record ClusterHealth(String nodeId, @Nullable String centerLeaderId, List
         STARTING,
         /** The cell is not the one that the center registered. */
         NEEDS_REBUILD,
-        REBUILDING
+        REBUILDING,
+        /** The cell lacks entries that it had confirmed. */
+        CELL_ROLLED_BACK,
+        /** The center lacks changes that it had delivered to the cell. */
+        CENTER_ROLLED_BACK
     }
 
     /**

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param shortfallMw how far the target exceeds what the regions can deliver
  * @param pendingRegions regions that have not confirmed the newest revision
  * @param unreachableRegions regions that did not answer, whose figures are missing from the sums
+ * @param ageMs of the oldest region's figures; 0 unless the request has {@code max_age_ms}
  */
 public record EventStatus(
         EventSummary event,
@@ -19,4 +20,5 @@ public record EventStatus(
         long confirmedCount,
         List<String> pendingRegions,
         List<String> unreachableRegions,
+        long ageMs,
         List<RegionEventStatus> regions) {}

@@ -178,6 +178,13 @@ public final class OperatorClient implements AutoCloseable {
         return sendRequest(ApiRequest.createRequest("GET", "/v1/events/{}", eventId), EventStatus.class);
     }
 
+    /** Lets the center answer from regions' figures that are up to {@code maxAge} old. */
+    public EventStatus getEventStatus(String eventId, Duration maxAge) {
+        return sendRequest(
+                ApiRequest.createRequest("GET", "/v1/events/{}", eventId).withQuery("max_age_ms", maxAge.toMillis()),
+                EventStatus.class);
+    }
+
     /** Lists events, newest first. */
     public Page<EventSummary> listEvents(PageRequest page) {
         return getPage(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class, page);

@@ -61,6 +61,10 @@ public final class CenterReplica {
         return stateMachine.getWaiter();
     }
 
+    public TimeSource getTimeSource() {
+        return timeSource;
+    }
+
     public long getEpochMillis() {
         return timeSource.getEpochMillis();
     }

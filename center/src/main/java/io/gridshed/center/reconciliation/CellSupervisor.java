@@ -10,14 +10,17 @@ import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.MergeLocalAction;
+import io.gridshed.core.center.proto.RecordRollback;
+import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Watches one region's cell. Every node fetches its status, which also keeps the connections open. The leader gives a new
- * cell its epoch, and merges the actions that operators took at the region's own API.
+ * cell its epoch, detects a site that has started from old disks, and merges the actions that operators took at the region's own API.
  */
 final class CellSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
@@ -32,7 +35,11 @@ final class CellSupervisor {
     }
 
     void inspectCell() {
+        CellRecord cellBeforeCall = getCell();
         RegionStatus status = fetchStatus();
+        if (replica.isLeader()) {
+            detectRollback(cellBeforeCall, status);
+        }
         if (replica.isLeader() && status.getEpoch() == 0 && !status.getCellId().isEmpty()) {
             assignEpoch(status.getCellId(), status.getIsRestored());
         }
@@ -45,13 +52,19 @@ final class CellSupervisor {
         }
     }
 
-    /** Returns whether the cell that answered last is the registered one, and has its epoch. */
-    boolean isCellInitialized(CenterState state) {
-        String cellId = state.getCells().getCell(link.getRegion()).getCellId();
-        return link.getLastContact()
-                .filter(contact -> contact.status().getEpoch() > 0
-                        && contact.status().getCellId().equals(cellId))
-                .isPresent();
+    /**
+     * Returns whether the cell that answered last is the registered one, and has its epoch. After a rollback of the
+     * center, the cell would confirm new changes as repetitions of the lost ones, without applying them.
+     */
+    boolean canDeliverChanges(CenterState state) {
+        CellRecord cell = state.getCells().getCell(link.getRegion());
+        return cell.getRollback() != Rollback.ROLLBACK_CENTER
+                && link.getLastContact()
+                        .map(RegionLink.Contact::status)
+                        .filter(status -> status.getEpoch() > 0
+                                && status.getCellId().equals(cell.getCellId())
+                                && !isCellAhead(status, state))
+                        .isPresent();
     }
 
     /** Returns once every action that the region committed before this call is in the center's log. */
@@ -69,6 +82,39 @@ final class CellSupervisor {
                                 .setRecord(record)));
             }
         }
+    }
+
+    /** @param cell read before the call that returned {@code status}, whose barrier covers all that it names */
+    private void detectRollback(CellRecord cell, RegionStatus status) {
+        if (!status.getCellId().equals(cell.getCellId()) || cell.getRollback() != Rollback.ROLLBACK_NONE) {
+            return;
+        }
+        Function<CenterState, Boolean> isAhead = state -> isCellAhead(status, state);
+        if (status.getAppliedIndex() < cell.getConfirmedLogIndex()
+                || status.getLastLocalActionSequence() < cell.getLocalActionSequence()) {
+            recordRollback(cell, status, Rollback.ROLLBACK_CELL);
+        } else if (replica.readState(isAhead) && replica.readCurrentState(isAhead)) {
+            recordRollback(cell, status, Rollback.ROLLBACK_CENTER);
+        }
+    }
+
+    private static boolean isCellAhead(RegionStatus status, CenterState state) {
+        return status.getLastCenterSequence() > state.getOutbox().getLastSequence();
+    }
+
+    private void recordRollback(CellRecord cell, RegionStatus status, Rollback rollback) {
+        LOG.error(
+                "A site has lost committed entries: rollback={} region={} applied_index={} confirmed_log_index={}"
+                        + " last_center_sequence={}",
+                rollback,
+                link.getRegion(),
+                status.getAppliedIndex(),
+                cell.getConfirmedLogIndex(),
+                status.getLastCenterSequence());
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setRecordRollback(RecordRollback.newBuilder()
+                        .setCell(identifyCell(cell.getCellId()))
+                        .setRollback(rollback)));
     }
 
     private RegionStatus fetchStatus() {

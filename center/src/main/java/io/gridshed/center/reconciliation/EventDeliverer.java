@@ -63,6 +63,7 @@ final class EventDeliverer {
                         .setEventId(delivery.spec().getEventId())
                         .setRegion(delivery.region())
                         .setCellId(cellId)
+                        .setLogIndex(response.getResult().getLogIndex())
                         .setDeliveredRevision(delivery.spec().getRevision())
                         .setAppliedRevision(response.getAppliedRevision())
                         .setIsCancelledLocally(response.getIsCancelledLocally())));

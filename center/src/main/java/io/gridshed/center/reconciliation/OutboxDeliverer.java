@@ -81,7 +81,7 @@ final class OutboxDeliverer {
     }
 
     private Optional<OutboxItem> findNextItem(CenterState state, long afterSequence) {
-        return replica.isLeader() && supervisor.isCellInitialized(state)
+        return replica.isLeader() && supervisor.canDeliverChanges(state)
                 ? state.getOutbox().findNextItem(link.getRegion(), afterSequence)
                 : Optional.empty();
     }
@@ -128,6 +128,7 @@ final class OutboxDeliverer {
         OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
                 .setRegion(link.getRegion())
                 .setCellId(attempt.cellId())
+                .setLogIndex(result.getLogIndex())
                 .setSequence(attempt.item().getSequence());
         if (result.getTransferRecordsCount() > 0) {
             // After the merge the center holds every restriction in the records, and attaches them at the adoption.

@@ -34,6 +34,7 @@ import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -105,13 +106,18 @@ public final class CenterRoutes {
                                 Role.VIEWER,
                                 "Read an event with its live state and rounds")
                         .addQueryParameter("after_round", "Return only the rounds with a higher number.")
+                        .addQueryParameter(
+                                "max_age_ms",
+                                "Accept regions' figures up to this age, instead of waiting for the regions.")
                         .respondWithJson(
                                 EventStatus.class,
                                 request -> events.getEventStatus(
                                         request.getPathParameter("event_id"),
                                         request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
                                                 .orElse(0L)
-                                                .intValue())),
+                                                .intValue(),
+                                        Duration.ofMillis(request.findIntegerQueryParameter("max_age_ms", 0, 60_000)
+                                                .orElse(0L)))),
                 Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",

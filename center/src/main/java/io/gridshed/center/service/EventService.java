@@ -25,6 +25,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class EventService {
     private final RegionLinks links;
     private final RequestRunner runner;
     private final EventQuoter quoter;
+    private final EventStatusCache statusCache;
 
     public EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.settings = settings;
@@ -45,6 +47,7 @@ public final class EventService {
         this.links = links;
         runner = new RequestRunner(replica);
         quoter = new EventQuoter(config, settings, replica, links);
+        statusCache = new EventStatusCache(replica.getTimeSource());
     }
 
     public EventPreview previewEvent(EventRequest request) {
@@ -84,14 +87,29 @@ public final class EventService {
         return runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel));
     }
 
-    /** Returns the event with the live state of its regions, and their rounds that follow {@code afterRound}. */
-    public EventStatus getEventStatus(String eventId, int afterRound) {
+    /**
+     * Returns the event with the live state of its regions, and their rounds that follow {@code afterRound}.
+     *
+     * @param maxAge of the regions' figures, which always include every change that the center has acknowledged
+     */
+    public EventStatus getEventStatus(String eventId, int afterRound, Duration maxAge) {
         EventRecord event = getEvent(eventId);
-        var answers =
-                links.callRegions(event.getSharesMap().keySet(), link -> link.fetchEventStatus(eventId, afterRound));
+        var answers = links.callRegions(
+                event.getSharesMap().keySet(),
+                link -> statusCache.getStatus(
+                        link,
+                        replica.readState(state -> state.getCells().getCell(link.getRegion())),
+                        eventId,
+                        afterRound,
+                        maxAge));
         List<RegionEventStatus> regions = new ArrayList<>();
-        answers.byRegion().forEach((region, status) -> regions.add(RegionViews.describeEvent(region, status)));
-        return EventViews.describeStatus(event, regions, answers.unreachableRegions(), replica.getEpochMillis());
+        answers.byRegion().forEach((region, answer) -> regions.add(RegionViews.describeEvent(region, answer.status())));
+        long ageMillis = answers.byRegion().values().stream()
+                .mapToLong(answer -> answer.age().toMillis())
+                .max()
+                .orElse(0);
+        return EventViews.describeStatus(
+                event, regions, answers.unreachableRegions(), ageMillis, replica.getEpochMillis());
     }
 
     /** Lists the events, newest first. */

@@ -39,7 +39,11 @@ final class EventViews {
     }
 
     static EventStatus describeStatus(
-            EventRecord event, List<RegionEventStatus> regions, List<String> unreachableRegions, long nowMillis) {
+            EventRecord event,
+            List<RegionEventStatus> regions,
+            List<String> unreachableRegions,
+            long ageMillis,
+            long nowMillis) {
         EventSummary summary = summarizeEvent(event, nowMillis);
         boolean isRunning = summary.state() == EventState.ACTIVE || summary.state() == EventState.SCHEDULED;
         return new EventStatus(
@@ -55,6 +59,7 @@ final class EventViews {
                 List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), EventTable::isUndelivered)
                         .keySet())),
                 unreachableRegions,
+                ageMillis,
                 regions);
     }
 

@@ -1,8 +1,5 @@
 package io.gridshed.center.service;
 
-import java.time.Instant;
-import java.util.Optional;
-import io.gridshed.core.center.proto.UpdateProgram;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -16,8 +13,11 @@ import io.gridshed.api.operator.RegionViews;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Program;
+import java.time.Instant;
+import java.util.Optional;
 
 /** Defines and lists programs. */
 public final class ProgramService {
@@ -54,7 +54,8 @@ public final class ProgramService {
         checkName(name);
         UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(name);
         Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
-        Optional.ofNullable(limits.maxEventDurationS()).ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
+        Optional.ofNullable(limits.maxEventDurationS())
+                .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
         Optional.ofNullable(limits.minRestS()).ifPresent(seconds -> update.setMinRestMillis(seconds * 1000));
         Optional.ofNullable(limits.seasonStart()).map(Instant::toEpochMilli).ifPresent(update::setSeasonStartMillis);
         Decision decision = runner.commitRequest(

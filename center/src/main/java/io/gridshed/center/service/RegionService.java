@@ -112,7 +112,11 @@ public final class RegionService {
         if (!isFirstCell && !status.getCellId().equals(cell.getCellId())) {
             return RegionState.NEEDS_REBUILD;
         }
-        return RegionViews.classifyCell(status);
+        return switch (cell.getRollback()) {
+            case ROLLBACK_CELL -> RegionState.CELL_ROLLED_BACK;
+            case ROLLBACK_CENTER -> RegionState.CENTER_ROLLED_BACK;
+            case ROLLBACK_NONE, UNRECOGNIZED -> RegionViews.classifyCell(status);
+        };
     }
 
     private static @Nullable String explainState(RegionState state) {
@@ -125,6 +129,11 @@ public final class RegionService {
                 "The cell is not the registered one. Retire every old node, then run 'gridshed region rebuild'.";
             case REBUILDING ->
                 "The cell is receiving its devices and exemptions, and dispatches nothing until it has all.";
+            case CELL_ROLLED_BACK ->
+                "The cell has lost confirmed changes, as after a start from old disks. Back it up and restore it.";
+            case CENTER_ROLLED_BACK ->
+                "The center has lost delivered changes, as after a start from old disks. Registry changes stay"
+                        + " pending. Back up the center and restore it.";
         };
     }
 }

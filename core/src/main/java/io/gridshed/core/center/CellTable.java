@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.SetEpoch;
 import java.util.List;
@@ -48,6 +49,20 @@ public final class CellTable {
                 .setInitialEpoch(drawEpoch())
                 .setIsRebuild(isRebuild)
                 .build());
+    }
+
+    void confirmLogIndex(String region, long logIndex) {
+        CellRecord cell = getCell(region);
+        putCell(cell.toBuilder()
+                .setConfirmedLogIndex(Math.max(cell.getConfirmedLogIndex(), logIndex))
+                .build());
+    }
+
+    /** Replaces the rollback of the region's cell with {@code rollback}, if it is {@code expected}. */
+    void replaceRollback(String region, Rollback expected, Rollback rollback) {
+        if (getCell(region).getRollback() == expected) {
+            putCell(getCell(region).toBuilder().setRollback(rollback).build());
+        }
     }
 
     long drawEpoch() {

@@ -14,7 +14,9 @@ import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
+import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
@@ -118,6 +120,7 @@ public final class CenterState {
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
             case MERGE_LOCAL_ACTION -> mergeLocalAction(entry.getMergeLocalAction());
+            case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
         }
         return NO_RESULT;
@@ -293,15 +296,23 @@ public final class CenterState {
 
     private void recordEventDelivery(EventDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
+            cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
             events.recordDelivery(delivery, nowMillis);
         }
     }
 
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
+            cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
             outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence())
                     .filter(item -> item.getChange().hasReleaseDevices())
                     .ifPresent(item -> enrollment.completeRelease(item, delivery.getTransferRecordsList(), nowMillis));
+        }
+    }
+
+    private void recordRollback(RecordRollback record) {
+        if (cells.isCurrentCell(record.getCell().getRegion(), record.getCell().getCellId())) {
+            cells.replaceRollback(record.getCell().getRegion(), Rollback.ROLLBACK_NONE, record.getRollback());
         }
     }
 

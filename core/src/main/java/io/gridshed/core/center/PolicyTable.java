@@ -1,8 +1,8 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RevokeTokens;

@@ -145,6 +145,7 @@ public final class LocalOperations {
                 status.confirmedCount(),
                 List.of(),
                 List.of(),
+                /* ageMs= */ 0,
                 List.of(status));
     }
 

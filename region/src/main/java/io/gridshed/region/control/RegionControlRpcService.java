@@ -99,15 +99,23 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
 
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
-        sendResponse(
-                observer,
-                () -> statusReader.getEventStatus(readEvent(request.getEventId()), request.getAfterRoundNumber()));
+        sendResponse(observer, () -> {
+            awaitCurrentState();
+            // Read before the event, which can then only be newer.
+            long appliedIndex = state.getAppliedIndex();
+            return statusReader
+                    .getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber())
+                    .toBuilder()
+                    .setAppliedIndex(appliedIndex)
+                    .build();
+        });
     }
 
     @Override
     public void getRoundDevices(GetRoundDevicesRequest request, StreamObserver<RoundDevices> observer) {
         completeCall(observer, () -> {
-            RegionEvent event = readEvent(request.getEventId());
+            awaitCurrentState();
+            RegionEvent event = getEvent(request.getEventId());
             if (request.getRoundNumber() < 1 || request.getRoundNumber() > event.getRoundNumber()) {
                 throw createError(
                         Status.NOT_FOUND,
@@ -156,8 +164,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
         }
     }
 
-    private RegionEvent readEvent(String eventId) {
-        awaitCurrentState();
+    private RegionEvent getEvent(String eventId) {
         return state.findEvent(eventId).orElseThrow(() -> createError(Status.NOT_FOUND, "Unknown event_id=" + eventId));
     }
 

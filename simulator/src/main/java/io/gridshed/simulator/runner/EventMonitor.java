@@ -105,7 +105,7 @@ final class EventMonitor implements AutoCloseable {
 
     private long countAddedDevices() {
         return eventIdSource.get().stream()
-                .flatMap(eventId -> findStatus(eventId).stream())
+                .flatMap(eventId -> findStatus(eventId, Duration.ZERO).stream())
                 .flatMap(status -> status.regions().stream())
                 .flatMap(region -> region.rounds().stream())
                 .mapToLong(RoundStatus::addedCount)
@@ -124,7 +124,7 @@ final class EventMonitor implements AutoCloseable {
                 Thread.sleep(POLL_INTERVAL);
                 for (String eventId : eventIdSource.get()) {
                     if (!endedEventIds.contains(eventId)) {
-                        findStatus(eventId).ifPresent(this::recordStatus);
+                        findStatus(eventId, POLL_INTERVAL.multipliedBy(2)).ifPresent(this::recordStatus);
                         pollDevice();
                     }
                 }
@@ -144,7 +144,8 @@ final class EventMonitor implements AutoCloseable {
         Double measuredMw = status.measuredMw();
         if (measuredMw != null && status.unreachableRegions().isEmpty()) {
             history.appendRecord(
-                    HistoryFile.EVENT_STATUS, new EventStatusRecord(ReferenceClock.getMicros(), eventId, measuredMw));
+                    HistoryFile.EVENT_STATUS,
+                    new EventStatusRecord(ReferenceClock.getMicros() - status.ageMs() * 1000, eventId, measuredMw));
         }
         int roundCount = status.regions().stream()
                 .map(RegionEventStatus::rounds)
@@ -167,8 +168,8 @@ final class EventMonitor implements AutoCloseable {
         }
     }
 
-    private Optional<EventStatus> findStatus(String eventId) {
-        return fetchStatus("event", () -> center.getEventStatus(eventId));
+    private Optional<EventStatus> findStatus(String eventId, Duration maxAge) {
+        return fetchStatus("event", () -> center.getEventStatus(eventId, maxAge));
     }
 
     /** Reads a device's status only to measure the latency. */
