@@ -17,7 +17,7 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
     /**
      * Baseline minus readings, over the positions that have both.
      *
-     * @param roundedWh the exact value rounded half to even
+     * @param roundedWh the exact value plus the dither, rounded half to even
      */
     record Difference(long roundedWh, double unroundedWh, int intervalCount) {
         static final Difference EMPTY = new Difference(0, 0, 0);
@@ -32,7 +32,8 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
         return isFloored && energy < 0 ? 0 : energy;
     }
 
-    Difference subtractReadings(long[] readings, int start, int end) {
+    /** @param ditherWh 0, or a value of {@link RoundingDither} */
+    Difference subtractReadings(long[] readings, int start, int end, double ditherWh) {
         double baselineWh = 0;
         double magnitude = 1;
         long meteredWh = 0;
@@ -46,12 +47,15 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
                 intervalCount++;
             }
         }
-        boolean isNearTie = Math.abs(baselineWh - Math.floor(baselineWh) - 0.5) <= TIE_TOLERANCE * magnitude;
-        long roundedWh = isNearTie ? roundExactly(readings, start, end, meteredWh) : Math.round(baselineWh) - meteredWh;
+        double ditheredWh = baselineWh + ditherWh;
+        boolean isNearTie = Math.abs(ditheredWh - Math.floor(ditheredWh) - 0.5) <= TIE_TOLERANCE * magnitude;
+        long roundedWh = isNearTie
+                ? roundExactly(readings, start, end, meteredWh, ditherWh)
+                : Math.round(ditheredWh) - meteredWh;
         return new Difference(roundedWh, baselineWh - meteredWh, intervalCount);
     }
 
-    private long roundExactly(long[] readings, int start, int end, long meteredWh) {
+    private long roundExactly(long[] readings, int start, int end, long meteredWh, double ditherWh) {
         BigInteger numerator = BigInteger.valueOf(-meteredWh);
         BigInteger denominator = BigInteger.ONE;
         for (int position = start; position < end; position++) {
@@ -73,6 +77,7 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
             numerator = numerator.add(term);
         }
         return new BigDecimal(numerator)
+                .add(new BigDecimal(ditherWh).multiply(new BigDecimal(denominator)))
                 .divide(new BigDecimal(denominator), 0, RoundingMode.HALF_EVEN)
                 .longValue();
     }

@@ -189,10 +189,14 @@ final class PageVerifier {
     private ResultRow createRow(Participant participant, Estimate estimate, Set<ResultFlag> flags) {
         Baseline baseline = estimate.baseline;
         boolean isCredited = baseline != null && participant.treated();
-        Difference shed =
-                baseline == null ? Difference.EMPTY : baseline.subtractReadings(eventDayValues, 0, windowCount);
+        double ditherWh = isCredited && flags.contains(ResultFlag.NO_PROFILE)
+                ? RoundingDither.computeDitherWh(parameters.windowStart(), participant.deviceId())
+                : 0;
+        Difference shed = baseline == null
+                ? Difference.EMPTY
+                : baseline.subtractReadings(eventDayValues, 0, windowCount, ditherWh);
         long reboundWh = baseline != null && isCredited
-                ? -baseline.subtractReadings(eventDayValues, windowCount, measuredCount)
+                ? -baseline.subtractReadings(eventDayValues, windowCount, measuredCount, ditherWh)
                         .roundedWh()
                 : 0;
         if (estimate.stratumKey != null && shed.intervalCount() > 0) {

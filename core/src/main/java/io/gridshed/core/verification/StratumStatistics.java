@@ -40,10 +40,7 @@ public final class StratumStatistics {
         return shedWh;
     }
 
-    /**
-     * Returns {@link #getShedWh} less the sum of the unrounded rows. Devices without a profile share one baseline and so
-     * round in the same direction; this error does not average out.
-     */
+    /** Returns {@link #getShedWh} less the sum of the unrounded rows. */
     public double getRoundingErrorWh() {
         return roundingErrorWh;
     }

@@ -208,7 +208,7 @@ class VerifierTest {
     void centersTheIntervalOnTheUnroundedRowsAcrossRegions() {
         for (int index = 0; index < 100; index++) {
             int controlWattHours = index < 10 ? 1001 : 1000;
-            friday.addTreated(limitHistory(STANDARD, 0)).addControl(limitHistory((_, _) -> controlWattHours, 0));
+            friday.addTreated(createFlatHistory(400)).addControl(createFlatHistory(controlWattHours));
         }
         ResultTotals region =
                 ResultSummary.summarizePage(friday.computePage(CONTROL_GROUP)).computeTotals();
@@ -222,16 +222,36 @@ class VerifierTest {
         assertThat(totals.shedHighWh()).isEqualTo(720_120 + Math.round(1.96 * totals.standardErrorWh()));
     }
 
+    /** Each row is 1800.3 Wh. By sha256sum, "1786741200 d0" has a dither of +0.35, and "1786741200 d2" of -0.14. */
+    @Test
+    void dithersRowsThatShareABaseline() {
+        for (int index = 0; index < 100; index++) {
+            int controlWattHours = index < 10 ? 1001 : 1000;
+            friday.addTreated(limitHistory(STANDARD, 0)).addControl(limitHistory((_, _) -> controlWattHours, 0));
+        }
+
+        List<ResultRow> rows = friday.computePage(CONTROL_GROUP).rows();
+
+        assertThat(rows.get(0).shedWh()).isEqualTo(1801);
+        assertThat(rows.get(2).shedWh()).isEqualTo(1800);
+        assertThat(rows.stream().mapToLong(ResultRow::shedWh).sum()).isEqualTo(180_030);
+    }
+
     /** The baselines are 1/6 + 1/6 + 1/6 above a whole number, which a double cannot represent. */
     @ParameterizedTest
     @CsvSource({"1000, 1800", "1001, 1804"})
     void roundsAnExactTieToEven(int controlWattHours, long expectedShedWh) {
-        friday.addTreated(limitHistory(STANDARD, 0)).addControl(limitHistory((_, _) -> controlWattHours + 1, 0));
+        friday.addTreated(createFlatHistory(400)).addControl(createFlatHistory(controlWattHours + 1));
         for (int count = 0; count < 5; count++) {
-            friday.addControl(limitHistory((_, _) -> controlWattHours, 0));
+            friday.addControl(createFlatHistory(controlWattHours));
         }
 
         assertThat(friday.computeRow(CONTROL_GROUP).shedWh()).isEqualTo(expectedShedWh);
+    }
+
+    /** Every hour of an earlier day reads 1000. */
+    private static Load createFlatHistory(int eventDayWattHours) {
+        return (daysAgo, _) -> daysAgo > 0 ? 1000 : eventDayWattHours;
     }
 
     private static Load limitHistory(Load load, int dayCount) {

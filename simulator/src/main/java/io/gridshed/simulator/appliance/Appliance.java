@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Not thread-safe. It is evaluated lazily: call {@link #advanceTo}, then read or command it at that time. Its state
  * changes on its own grid of steps, so no result depends on when or how often it is advanced. Power is consumption, and
- * is negative while a battery discharges. Energy is power times wall time, counted from the model's origin.
+ * is negative while a battery discharges. Energy is power times wall time, counted from a random value within 0.5 Wh of
+ * zero at the model's origin.
  */
 public abstract class Appliance {
     /** What every model needs to construct one device. Constructors draw from {@code random} in a fixed order. */
@@ -47,6 +48,9 @@ public abstract class Appliance {
         randomKey = identity.random().nextLong();
         ignoresCurtailments = identity.random().nextDouble() < behavior.confirmWithoutShedFraction();
         timeMillis = clock.originMillis();
+        // Counters that all started on a whole Wh would round equal, small energies in the same direction.
+        energyWattMillis = (RandomStream.drawUniform(randomKey, 0, "counter") - 0.5) * ApplianceClock.MILLIS_PER_HOUR;
+        baselineEnergyWattMillis = energyWattMillis;
         // A random phase keeps the fleet from switching in synchrony.
         stepEndMillis = timeMillis + 1 + identity.random().nextInt(clock.getStepMillis());
     }

@@ -21,7 +21,6 @@ import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
 import io.gridshed.simulator.appliance.LoadModel;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -36,11 +35,11 @@ import java.util.stream.LongStream;
  * Compares {@code control_group} totals with the appliance models' truth over many seeds, without a cluster. The fleet
  * has the device mix and region sizes of {@code scenarios/peak-event.yaml}, with one stratum per region and type.
  *
+ * @param eventSeconds the length of the curtailment, which starts with the window
  * @param historyDayCount 0 for a new deployment, in which no device has a profile
  */
-record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, int historyDayCount) {
+record AccuracyStudy(LoadModel loadModel, int deviceCount, int eventSeconds, int intervalSeconds, int historyDayCount) {
     private static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
-    private static final int INTERVAL_SECONDS = 60;
     private static final double TREATED_FRACTION = 0.3;
 
     /** The share of treated devices that confirm the command and ignore it. */
@@ -71,14 +70,15 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
         }
     }
 
-    /** Arguments: load model, device count, window in minutes, days of history, and seed count. */
+    /** Arguments: load model, device count, event and interval in seconds, days of history, and seed count. */
     public static void main(String[] arguments) {
         var study = new AccuracyStudy(
                 LoadModel.valueOf(arguments[0]),
                 Integer.parseInt(arguments[1]),
                 Integer.parseInt(arguments[2]),
-                Integer.parseInt(arguments[3]));
-        Outcome outcome = study.runTrials(Integer.parseInt(arguments[4]));
+                Integer.parseInt(arguments[3]),
+                Integer.parseInt(arguments[4]));
+        Outcome outcome = study.runTrials(Integer.parseInt(arguments[5]));
         System.out.printf(
                 "%s: bias %+.2f%% +- %.2f, standard deviation %.2f%%, range %+.2f%% to %+.2f%%, rounding %+.2f%%, covered %d of %d, inert devices earn %+.1f%% +- %.1f%n",
                 study,
@@ -123,8 +123,8 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
             if (isTreated && !inertDevices.get(index)) {
                 appliance.startCurtailment(createAction(type), ComfortLimit.APPLIANCE_DEFAULT);
             }
-            participants.add(
-                    new Participant("", index, "", "", type.getExternalName(), stratum, isTreated, "", List.of()));
+            participants.add(new Participant(
+                    seed + "-" + index, index, "", "", type.getExternalName(), stratum, isTreated, "", List.of()));
             readings.add(meterAppliance(appliance).buildReadings(index));
             trueShedWh += appliance.getBaselineEnergyWattHours() - appliance.getEnergyWattHours();
         }
@@ -132,8 +132,8 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
         var verifier = new Verifier(new VerificationParameters(
                 BaselineMethod.CONTROL_GROUP,
                 START,
-                START.plus(Duration.ofMinutes(windowMinutes)),
-                INTERVAL_SECONDS,
+                START.plusSeconds((long) countWindowIntervals() * intervalSeconds),
+                intervalSeconds,
                 ZoneOffset.UTC,
                 List.of(),
                 List.of(),
@@ -161,23 +161,32 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int windowMinutes, in
     /** Reads the window on each earlier day, then runs the appliance through it, rounding as an energy counter does. */
     private DeviceReadings.Builder meterAppliance(Appliance appliance) {
         var readings = new DeviceReadings.Builder();
-        long intervalMillis = INTERVAL_SECONDS * 1000L;
+        long intervalMillis = intervalSeconds * 1000L;
         for (int daysAgo = historyDayCount; daysAgo > 0; daysAgo--) {
-            for (int minute = 0; minute < windowMinutes; minute++) {
-                int offset = minute - daysAgo * 24 * 60;
+            for (int interval = 0; interval < countWindowIntervals(); interval++) {
+                int offset = interval - daysAgo * 24 * 3600 / intervalSeconds;
                 int wattHours =
-                        appliance.getHistoryWattHours(START.toEpochMilli() + offset * intervalMillis, INTERVAL_SECONDS);
+                        appliance.getHistoryWattHours(START.toEpochMilli() + offset * intervalMillis, intervalSeconds);
                 readings.acceptReading(offset, wattHours, ReadingFlags.PRESENT);
             }
         }
         long previousCounter = 0;
-        for (int minute = 0; minute < windowMinutes; minute++) {
-            appliance.advanceTo(START.toEpochMilli() + (minute + 1) * intervalMillis);
+        for (int interval = 0; interval < countWindowIntervals(); interval++) {
+            long endMillis = (interval + 1) * intervalMillis;
+            if (endMillis > eventSeconds * 1000L) {
+                appliance.advanceTo(START.toEpochMilli() + eventSeconds * 1000L);
+                appliance.endCurtailment();
+            }
+            appliance.advanceTo(START.toEpochMilli() + endMillis);
             long counter = Math.round(appliance.getEnergyWattHours());
-            readings.acceptReading(minute, (int) (counter - previousCounter), ReadingFlags.PRESENT);
+            readings.acceptReading(interval, (int) (counter - previousCounter), ReadingFlags.PRESENT);
             previousCounter = counter;
         }
         return readings;
+    }
+
+    private int countWindowIntervals() {
+        return Math.ceilDiv(eventSeconds, intervalSeconds);
     }
 
     private static Action.Curtailment createAction(DeviceType type) {
