@@ -8,15 +8,10 @@ import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
 import io.gridshed.api.config.RegionConfig;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,11 +27,6 @@ public record ClusterLayout(
         int readingIntervalS) {
     public static final String LOOPBACK_ADDRESS = "127.0.0.1";
     public static final String WILDCARD_ADDRESS = "0.0.0.0";
-
-    // Below the usual ephemeral ranges, so that an outgoing connection cannot take a port while its node restarts.
-    private static final int MIN_RANDOM_PORT = 10_000;
-    private static final int MAX_RANDOM_PORT = 16_000;
-    private static final int MAX_PORT_ATTEMPTS = 100;
 
     /** Returns a configuration in which every node listens on the loopback address. */
     public ClusterConfig createConfig(int basePort) {
@@ -73,17 +63,10 @@ public record ClusterLayout(
         return assembleConfig(nodes);
     }
 
-    /** Returns a configuration on a random range of ports that are free now. */
+    /** Returns a configuration on a random range of ports that are free now, and reserves it. */
     public ClusterConfig createConfigOnFreePorts() throws IOException {
-        int portCount = (centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion)) * NodePort.COUNT;
-        for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT - portCount);
-            if (IntStream.range(basePort, basePort + portCount).allMatch(ClusterLayout::isPortFree)) {
-                return createConfig(basePort);
-            }
-        }
-        throw new IOException("Found no range of %d free ports between %d and %d"
-                .formatted(portCount, MIN_RANDOM_PORT, MAX_RANDOM_PORT));
+        int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);
+        return createConfig(FreePorts.reservePorts(nodeCount));
     }
 
     private ClusterConfig assembleConfig(List<NodeConfig> nodes) {
@@ -104,15 +87,5 @@ public record ClusterLayout(
             String site, int number, int voterCount, String host, String bindHost, int basePort) {
         NodeConfig.Role role = number <= voterCount ? NodeConfig.Role.VOTER : NodeConfig.Role.NON_VOTER;
         return new NodeConfig(site + "-" + number, site, role, host, bindHost, host, basePort);
-    }
-
-    private static boolean isPortFree(int port) {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (var _ = new ServerSocket(port, 1, loopback);
-                var _ = new DatagramSocket(port, loopback)) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -10,6 +10,7 @@ import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ final class TestGroup implements AutoCloseable {
     private final LogOptions.TlsFiles tlsFiles;
     private final LogOptions.Tuning tuning;
     private final List<LogPeer> peers = new ArrayList<>();
+    private final List<DatagramSocket> portReservations = new ArrayList<>();
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private final Map<Integer, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
     private final Map<Integer, Throwable> fatalErrors = new ConcurrentHashMap<>();
@@ -79,7 +81,7 @@ final class TestGroup implements AutoCloseable {
 
     /** Adds a node to the configuration of later starts, and returns it. */
     int addPeer(boolean isVoter) {
-        peers.add(new LogPeer("n" + peers.size(), HOST, findFreePort(), isVoter));
+        peers.add(new LogPeer("n" + peers.size(), HOST, reservePort(), isVoter));
         return peers.size() - 1;
     }
 
@@ -179,16 +181,20 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         stopNodes(logs.keySet().stream().mapToInt(Integer::intValue).toArray());
+        portReservations.forEach(DatagramSocket::close);
     }
 
-    /** Searches below the ephemeral range, where no outbound connection takes a port while its node is stopped. */
-    private int findFreePort() {
+    /**
+     * Searches below the ephemeral range, where no outbound connection takes a port while its node is stopped. A UDP
+     * socket on the same number keeps concurrent groups from choosing it.
+     */
+    private int reservePort() {
         while (true) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (peers.stream().noneMatch(peer -> peer.port() == port)) {
-                    return socket.getLocalPort();
-                }
+            int port = ThreadLocalRandom.current().nextInt(8_000, 10_000);
+            try {
+                portReservations.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                return port;
             } catch (IOException _) {
                 // The port is taken.
             }
