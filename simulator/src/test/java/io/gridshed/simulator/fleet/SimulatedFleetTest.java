@@ -157,8 +157,9 @@ class SimulatedFleetTest {
         List<String> optedOutIds = fleet.selectDeviceIds(DeviceSelector.ofName("residents"), 99, null);
         assertThat(optedOutIds.size()).isBetween(5, 35);
         awaitCurtailedCount(DEVICE_COUNT - optedOutIds.size());
+        node.clearHandshakes();
         runStep("{action: reboot_devices, devices: all, downtime_s: 0.5}", null);
-        awaitCondition(() -> fleet.getEventTruth("E1").curtailedCount() < DEVICE_COUNT - optedOutIds.size());
+        awaitCondition(() -> node.countHandshakeDevices() == DEVICE_COUNT);
         awaitCurtailedCount(DEVICE_COUNT - optedOutIds.size());
         stopFleet();
 

@@ -30,9 +30,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -51,6 +53,7 @@ final class TestNode implements AutoCloseable {
     private final DatagramSocket backlogSocket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
     private final Map<Integer, SocketAddress> addresses = new HashMap<>();
     private final Map<Integer, Map<Long, Integer>> readings = new HashMap<>();
+    private final Set<Integer> handshakeDevices = new HashSet<>();
     private final Population population;
     private DesiredState state = DesiredState.createIdle(new SequenceNumber(1, 1));
 
@@ -86,6 +89,15 @@ final class TestNode implements AutoCloseable {
         return new TreeMap<>(readings.getOrDefault(device, Map.of()));
     }
 
+    /** Counts the devices that have started a handshake since the last {@link #clearHandshakes}. */
+    synchronized int countHandshakeDevices() {
+        return handshakeDevices.size();
+    }
+
+    synchronized void clearHandshakes() {
+        handshakeDevices.clear();
+    }
+
     @Override
     public void close() {
         deviceSocket.close();
@@ -111,6 +123,7 @@ final class TestNode implements AutoCloseable {
     private boolean writeReply(DatagramPacket packet, boolean isBacklog) {
         if (header.parseDatagram(packet.getData(), 0, packet.getLength()) == DatagramHeader.Kind.HELLO) {
             int device = population.findDevice(header.getDeviceId());
+            handshakeDevices.add(device);
             endpoint.writeChallenge(header, device, device, output);
             return true;
         }
