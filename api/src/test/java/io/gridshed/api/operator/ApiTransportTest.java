@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that loses power leaves its connections open and silent. */
 @Timeout(60)
@@ -38,26 +40,14 @@ class ApiTransportTest {
         closer.close();
     }
 
-    @Test
-    void sendsALongRequestToTheNextNodeAfterTheHedgeDelay() throws IOException {
-        ApiTransport transport = createTransport(startNode(_ -> {}), startNode(exchange -> {
-            exchange.sendResponseHeaders(200, 1);
-            exchange.getResponseBody().write(7);
-            exchange.close();
-        }));
-        ApiRequest request = ApiRequest.createRequest("POST", "/")
-                .withAttemptTimeout(Duration.ofHours(1))
-                .withHedgeDelay(Duration.ofMillis(50));
-
-        assertThat(transport.openResponse(request).readAllBytes()).containsExactly(7);
-    }
-
-    @Test
-    void triesAFailedNodeAgainWhileAnotherStaysSilent() throws IOException {
+    /** With no failure, the first hedged request succeeds. Otherwise the failed node is tried again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void sendsALongRequestToTheNextNodeWhileTheFirstStaysSilent(int failureCount) throws IOException {
         var requestCount = new AtomicInteger();
         ApiTransport transport = createTransport(startNode(_ -> {}), startNode(exchange -> {
             // Closing an exchange without a response closes its connection.
-            if (requestCount.incrementAndGet() > 2) {
+            if (requestCount.incrementAndGet() > failureCount) {
                 exchange.sendResponseHeaders(200, 1);
                 exchange.getResponseBody().write(7);
             }

@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.cli.Main;
+import io.gridshed.core.dispatch.DispatchSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -111,6 +115,28 @@ class DeploymentCommandsTest {
         X509Certificate node = KeyFiles.readCertificates(cluster.getSecrets().getNodeCertificateFile("north-1"))
                 .getFirst();
         assertThatCode(() -> node.verify(authorities.getFirst().getPublicKey())).doesNotThrowAnyException();
+    }
+
+    @Test
+    void takesTheReadingIntervalAndSettingsFromAScenario() throws IOException {
+        cluster = ClusterDirectory.locateCluster(directory.resolve("from-scenario"));
+        Path scenarioFile = directory.resolve("scenario.yaml");
+        String command = "cluster init --hosts center=a --hosts north=b --scenario " + scenarioFile;
+        String scenario = Resources.toString(
+                Resources.getResource("io/gridshed/cli/scenario/leader-loss.yaml"), StandardCharsets.UTF_8);
+
+        Files.writeString(scenarioFile, scenario.replace("round_interval", "round_intervall"));
+        assertThat(runCli(command)).isEqualTo(2);
+        assertThat(errors.toString()).contains("round_intervall");
+        assertThat(cluster.configFile()).doesNotExist();
+
+        Files.writeString(scenarioFile, scenario);
+        assertThat(runCli(command)).isZero();
+        ClusterConfig config = cluster.readConfig();
+        assertThat(config.readingIntervalS()).isEqualTo(5);
+        assertThat(config.getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT)
+                        .roundInterval())
+                .isEqualTo(Duration.ofSeconds(5));
     }
 
     private int runCli(String command) {

@@ -2,6 +2,7 @@ package io.gridshed.replication.raft;
 
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,13 +38,21 @@ final class FailoverTrigger {
 
     private final LogOptions options;
     private final RaftServer server;
-    private final LocalReplica replica;
+    private final ReplicaView replica;
     private final Supplier<Timestamp> leaderContactTime;
     private final Duration electionTimeout;
     private Timestamp refreshDueTime = Timestamp.currentTime();
 
-    FailoverTrigger(
-            LogOptions options, RaftServer server, LocalReplica replica, Supplier<Timestamp> leaderContactTime) {
+    /** What this node's replica knows of its group. */
+    interface ReplicaView {
+        Optional<LogPeer> findLeader();
+
+        List<LogPeer> getMembers();
+
+        ReplicaStatus getStatus();
+    }
+
+    FailoverTrigger(LogOptions options, RaftServer server, ReplicaView replica, Supplier<Timestamp> leaderContactTime) {
         this.options = options;
         this.server = server;
         this.replica = replica;
@@ -59,7 +68,7 @@ final class FailoverTrigger {
     }
 
     /** Returns the delay until the next call. */
-    private Duration checkLeader() throws InterruptedException {
+    Duration checkLeader() throws InterruptedException {
         Optional<LogPeer> leader = replica.findLeader();
         List<LogPeer> voters =
                 replica.getMembers().stream().filter(LogPeer::isVoter).toList();

@@ -39,7 +39,7 @@ import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and commands to this process's Ratis server. Thread-safe. A command may block while the disk is behind. */
-final class LocalReplica {
+final class LocalReplica implements FailoverTrigger.ReplicaView {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
@@ -88,7 +88,8 @@ final class LocalReplica {
         }
     }
 
-    ReplicaStatus getStatus() {
+    @Override
+    public ReplicaStatus getStatus() {
         // Readiness is read first: a reply that claims it must report an entry from after the catch-up.
         boolean isReady = readiness.getAsBoolean();
         // Likewise the fence: the entry must include every append that preceded it.
@@ -120,7 +121,8 @@ final class LocalReplica {
                 .toList();
     }
 
-    List<LogPeer> getMembers() {
+    @Override
+    public List<LogPeer> getMembers() {
         RaftConfiguration configuration = division.getRaftConf();
         List<LogPeer> members = new ArrayList<>(RatisTypes.toLogPeers(configuration.getAllPeers(), true));
         members.addAll(RatisTypes.toLogPeers(configuration.getAllPeers(RaftPeerRole.LISTENER), false));
@@ -128,7 +130,8 @@ final class LocalReplica {
     }
 
     /** Returns the member that this replica believes to be the leader. */
-    Optional<LogPeer> findLeader() {
+    @Override
+    public Optional<LogPeer> findLeader() {
         RaftPeerId leaderId = getInfo().getLeaderId();
         return leaderId == null
                 ? Optional.empty()
