@@ -52,7 +52,7 @@ public final class CenterNode {
         closer.register(warmUp::interrupt);
         registerMetrics(context, services.regions());
         CenterResults results = CenterResults.startResults(
-                context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordAction);
+                context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordRequest);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
@@ -64,7 +64,7 @@ public final class CenterNode {
         routes.addAll(new CenterReadings(
                         context,
                         () -> replica.readCurrentState(CenterState::getDirectory),
-                        services.audit()::recordAction)
+                        services.audit()::recordRequest)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
         return new RunningNode.OperatorApi(

@@ -5,6 +5,7 @@ import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,10 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
             Path file, @Nullable ZoneId timeZone, @Nullable String region, boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
-        return sendFile(ApiRequest.createRequest("POST", IMPORT_PATH), upload);
+        return sendFile(
+                ApiRequest.createRequest("POST", IMPORT_PATH)
+                        .withIdempotencyKey(UUID.randomUUID().toString()),
+                upload);
     }
 
     public ReadingFileReport correctReadings(Upload upload, String reason, String idempotencyKey) {

@@ -10,6 +10,7 @@ import io.gridshed.core.results.RowChange;
 import io.gridshed.core.verification.ResultRow;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
@@ -42,6 +43,7 @@ public final class ResultsClient {
         return client.sendRequest(
                 ApiRequest.createRequest("POST", EVENT_VERSIONS_PATH, eventId)
                         .withJson(request)
+                        .withIdempotencyKey(UUID.randomUUID().toString())
                         .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1))
                         .withHedgeDelay(REQUEST_HEDGE_DELAY),
                 ResultVersion.class);

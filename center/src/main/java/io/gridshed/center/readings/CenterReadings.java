@@ -3,7 +3,7 @@ package io.gridshed.center.readings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.gridshed.api.auth.AuditRecorder;
+import com.google.common.hash.HashingInputStream;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
@@ -16,6 +16,8 @@ import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.ReadingsClient;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestAuditor;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.readings.ReadingGrid;
@@ -41,11 +43,11 @@ public final class CenterReadings {
 
     private final NodeContext context;
     private final Supplier<DeviceDirectory> currentDirectory;
-    private final AuditRecorder audit;
+    private final RequestAuditor audit;
     private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILE_COUNT);
 
     /** @param currentDirectory returns the directory after a read barrier */
-    public CenterReadings(NodeContext context, Supplier<DeviceDirectory> currentDirectory, AuditRecorder audit) {
+    public CenterReadings(NodeContext context, Supplier<DeviceDirectory> currentDirectory, RequestAuditor audit) {
         this.context = context;
         this.currentDirectory = currentDirectory;
         this.audit = audit;
@@ -79,11 +81,11 @@ public final class CenterReadings {
         try (SeekableByteChannel batches = context.openTemporaryFile()) {
             String fileName = request.findQueryParameter("file_name").orElse("request body");
             boolean isDryRun = request.getBooleanQueryParameter("dry_run");
-            String idempotencyKey = request.getIdempotencyKey();
-            String principal = request.getPrincipal().name();
+            Caller caller = Caller.fromRequest(request);
             ReadingFileParser.Options options = createOptions(request, reason != null);
             Map<String, Long> readingCounts;
-            try (CsvReader reader = CsvReader.openReader(request.openBody(), fileName, ReadingColumns.NAMES)) {
+            var body = new HashingInputStream(Hashing.sha256(), request.openBody());
+            try (CsvReader reader = CsvReader.openReader(body, fileName, ReadingColumns.NAMES)) {
                 readingCounts = new ReadingFileParser(reader, options, Channels.newOutputStream(batches)).parseRows();
             }
             var delivery = new ReadingFileDelivery(
@@ -92,7 +94,7 @@ public final class CenterReadings {
                     batch -> {
                         ReadingFileBatch.Builder complete = batch.toBuilder().setFileName(fileName);
                         if (reason != null) {
-                            complete.setCorrection(createCorrection(batch, idempotencyKey, principal, reason));
+                            complete.setCorrection(createCorrection(batch, caller, reason));
                         }
                         return complete.build();
                     },
@@ -103,10 +105,13 @@ public final class CenterReadings {
                 delivery.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.");
                 return;
             }
-            audit.recordAction(
-                    principal,
+            String fileHash = body.hash().toString();
+            audit.recordRequest(
+                    caller,
                     reason == null ? "import_readings" : "correct_readings",
-                    reason == null ? List.of(fileName, readingCounts) : List.of(fileName, readingCounts, reason));
+                    reason == null
+                            ? List.of(fileName, readingCounts, fileHash)
+                            : List.of(fileName, readingCounts, reason, fileHash));
             delivery.storeBatches();
         } finally {
             filePermits.release();
@@ -132,8 +137,7 @@ public final class CenterReadings {
     }
 
     /** The identifier covers the content too, so that a reused key cannot make a different correction vanish. */
-    private CorrectionRecord createCorrection(
-            ReadingFileBatch batch, String idempotencyKey, String principal, String reason) {
+    private CorrectionRecord createCorrection(ReadingFileBatch batch, Caller caller, String reason) {
         String contentHash = Hashing.sha256()
                 .newHasher()
                 .putBytes(batch.toByteArray())
@@ -141,8 +145,8 @@ public final class CenterReadings {
                 .hash()
                 .toString();
         return CorrectionRecord.newBuilder()
-                .setRequestId(idempotencyKey + "/" + contentHash)
-                .setPrincipal(principal)
+                .setRequestId(caller.requestId() + "/" + contentHash)
+                .setPrincipal(caller.principal())
                 .setReason(reason)
                 .setTimeMillis(context.timeSource().getEpochMillis())
                 .setReadingCount(batch.getReadingCount())

@@ -2,7 +2,6 @@ package io.gridshed.center.results;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
@@ -14,6 +13,8 @@ import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestAuditor;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
@@ -38,11 +39,11 @@ public final class CenterResults implements AutoCloseable {
     private final EventVersions versions;
     private final Function<String, RegionResultsClient> regionClients;
     private final VersionCollector collector;
-    private final AuditRecorder audit;
+    private final RequestAuditor audit;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("result-collector").daemon().factory());
 
-    private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
+    private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
         versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
         this.audit = audit;
         regionClients = region -> RegionResultsClient.connectToRegion(context, region);
@@ -51,7 +52,7 @@ public final class CenterResults implements AutoCloseable {
 
     /** @param chains the state that applies the entries of {@code log} */
     public static CenterResults startResults(
-            NodeContext context, VersionLog log, ResultVersionChains chains, AuditRecorder audit) {
+            NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
         CenterResults results = new CenterResults(context, log, chains, audit);
         var _ = results.timer.scheduleWithFixedDelay(
                 results::collectVersions, COLLECTION_PERIOD_MILLIS, COLLECTION_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
@@ -117,7 +118,7 @@ public final class CenterResults implements AutoCloseable {
     private ResultVersion requestVersion(Request request) throws IOException {
         String eventId = request.getPathParameter("event_id");
         ResultRequest body = request.readJson(ResultRequest.class);
-        audit.recordAction(request.getPrincipal().name(), "request_results", List.of(eventId, body));
+        audit.recordRequest(Caller.fromRequest(request), "request_results", List.of(eventId, body));
         return collector.requestVersion(body.toProto(eventId, request.getPrincipal()));
     }
 

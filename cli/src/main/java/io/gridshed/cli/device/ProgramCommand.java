@@ -1,6 +1,5 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.ProgramDefinition;

@@ -80,7 +80,7 @@ class ReadingsCommandTest {
         CLOSER.register(CenterNode.startNode(center));
 
         String devices =
-                "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\n";
+                "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\nd,north,battery,5\n";
         Run enrollment = await().atMost(Duration.ofMinutes(2))
                 .until(() -> sendFile(devices, "device", "import"), run -> run.exitStatus() != ExitStatus.PENDING);
         assertThat(enrollment.exitStatus()).as(enrollment.output()).isZero();
@@ -128,6 +128,22 @@ class ReadingsCommandTest {
     }
 
     @Test
+    void auditsARepeatedCorrectionOnceAndAnotherFileUnderItsKeyAgain() throws IOException {
+        String[] command = {"readings", "correct", "--reason=replaced meter", "--idempotency-key=k2"};
+
+        assertThat(sendFile(HEADER + formatRow("d", 0, "5"), command).exitStatus())
+                .isZero();
+        assertThat(sendFile(HEADER + formatRow("d", 0, "5"), command).exitStatus())
+                .isZero();
+        assertThat(countAuditEntries("replaced meter")).isEqualTo(1);
+
+        assertThat(sendFile(HEADER + formatRow("d", 0, "6"), command).exitStatus())
+                .isZero();
+        assertThat(readValues("d")).containsExactly(6, null, null);
+        assertThat(countAuditEntries("replaced meter")).isEqualTo(2);
+    }
+
+    @Test
     void refusedFileNamesLineAndChangesNothing() throws IOException {
         assertRefused(formatRow("unknown", 300, "1"), "is not enrolled", "import");
         assertRefused(formatRow("c", 301, "1"), "not a multiple of reading_interval_s=300", "import");
@@ -148,6 +164,14 @@ class ReadingsCommandTest {
 
         assertThat(run.output()).contains("input.csv, line 3", cause);
         assertThat(run.exitStatus()).isEqualTo(ExitStatus.INVALID_INPUT);
+    }
+
+    private static long countAuditEntries(String reason) {
+        return runCommand("audit", "list")
+                .output()
+                .lines()
+                .filter(line -> line.contains(reason))
+                .count();
     }
 
     private static String formatRow(String deviceId, int offsetSeconds, String wattHours) {

@@ -215,8 +215,9 @@ public final class CenterState {
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
                 .build();
-        // An action without an operation has a random key that no client knows, so it is never replayed.
-        if (request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
+        // Any other action has a random key that no client knows, so it is never replayed.
+        if (request.getIsRepeatable()
+                || request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
             decisions.put(request.getRequestId(), decision);
         }
         auditLog.appendRecord(AuditRecord.newBuilder()
