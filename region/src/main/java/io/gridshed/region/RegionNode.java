@@ -18,13 +18,17 @@ import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** One node of a region's cell. It starts the subsystems and connects them. */
 public final class RegionNode {
+    private static final Duration MAX_READINGS_START_DELAY = Duration.ofSeconds(15);
+
     private RegionNode() {}
 
     public static RunningNode startNode(NodeContext context) throws IOException {
@@ -40,7 +44,12 @@ public final class RegionNode {
         ReadingSink readingSink;
         if (context.node().isVoter()) {
             ResultStore resultStore = ResultStore.openStore(context);
-            RegionReadings readings = RegionReadings.startReadings(context, control, resultStore, resultStore);
+            // Verifying and replaying the readings takes disk and CPU time that would delay a waiting cancel.
+            var controlReady = control.getLog()
+                    .awaitReady()
+                    .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+            RegionReadings readings =
+                    RegionReadings.startReadings(context, control, resultStore, resultStore, controlReady);
             closer.register(readings::close);
             RegionResults results = RegionResults.startResults(
                     context, control, readings.getSource(), readings.getResultsLog(), resultStore);

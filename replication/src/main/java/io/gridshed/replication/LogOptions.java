@@ -50,19 +50,35 @@ public record LogOptions(
      * @param barrierTimeout how long a read barrier may take
      * @param snapshotEntryCount a snapshot is taken after this many entries
      * @param snapshotBytes a snapshot is also taken after this many bytes of entries
+     * @param bulkLoadBytes and after this many, once large entries have stopped coming
+     * @param retainedIntervalCount the log keeps the entries of this many intervals between snapshots
      */
     public record Tuning(
             Duration electionTimeout,
             Duration appendTimeout,
             Duration barrierTimeout,
             long snapshotEntryCount,
-            long snapshotBytes) {
+            long snapshotBytes,
+            long bulkLoadBytes,
+            int retainedIntervalCount) {
         /** For the control and center logs, where failover time matters most. */
-        public static final Tuning CONTROL =
-                new Tuning(Duration.ofMillis(500), Duration.ofSeconds(10), Duration.ofSeconds(2), 20_000, 64L << 20);
+        public static final Tuning CONTROL = new Tuning(
+                Duration.ofMillis(500),
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(2),
+                20_000,
+                256L << 20,
+                16L << 20,
+                1);
 
         /** For the readings log, where throughput matters most. */
-        public static final Tuning BULK =
-                new Tuning(Duration.ofSeconds(1), Duration.ofSeconds(20), Duration.ofSeconds(5), 100_000, 128L << 20);
+        public static final Tuning BULK = new Tuning(
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(20),
+                Duration.ofSeconds(5),
+                100_000,
+                32L << 20,
+                Long.MAX_VALUE,
+                4);
     }
 }

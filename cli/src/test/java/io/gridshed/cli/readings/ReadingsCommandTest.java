@@ -33,6 +33,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,8 @@ class ReadingsCommandTest {
         control = RegionControl.startControl(region, new DeviceObservations());
         CLOSER.register(control::close);
         ResultStore results = ResultStore.openStore(region);
-        readings = RegionReadings.startReadings(region, control, results, results);
+        readings = RegionReadings.startReadings(
+                region, control, results, results, CompletableFuture.completedFuture(null));
         CLOSER.register(readings::close);
         List<BindableService> services =
                 new ArrayList<>(control.createServices(_ -> CapacityQuote.getDefaultInstance()));

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,12 @@ public final class RegionReadings implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("readings-timer").daemon().factory());
 
-    private RegionReadings(NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins)
+    private RegionReadings(
+            NodeContext context,
+            ControlPlane control,
+            StateMachine results,
+            RetentionPins pins,
+            CompletableFuture<?> precondition)
             throws IOException {
         this.control = control;
         var grid = new ReadingGrid(context.config().readingIntervalS());
@@ -54,7 +60,8 @@ public final class RegionReadings implements AutoCloseable {
                 SegmentStore.DEFAULT_MEMTABLE_BYTES,
                 options.fatalErrorHandler());
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
-        log = RaftLog.startLog(options, stateMachine);
+        log = RaftLog.startLogAfter(precondition, options, stateMachine);
+        var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
         uploads = UploadPipeline.startPipeline(
                 context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, timer);
         forwardingThreads = Executors.newScheduledThreadPool(
@@ -67,15 +74,20 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     /**
-     * Restores the store and starts the log, without waiting for peers. Start the control log first: its directory
+     * Restores the store and starts the log in the background, once {@code precondition} is complete.
+     * Start the control log first: its directory
      * lock keeps a second process of this node from clearing the store.
      *
      * @param results receives the entries of {@link #getResultsLog}
      */
     public static RegionReadings startReadings(
-            NodeContext context, ControlPlane control, StateMachine results, RetentionPins pins) {
+            NodeContext context,
+            ControlPlane control,
+            StateMachine results,
+            RetentionPins pins,
+            CompletableFuture<?> precondition) {
         try {
-            var readings = new RegionReadings(context, control, results, pins);
+            var readings = new RegionReadings(context, control, results, pins, precondition);
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
             context.config().regions().forEach(region -> readings.startForwarder(context, region));

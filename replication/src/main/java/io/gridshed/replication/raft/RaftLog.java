@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +60,7 @@ public final class RaftLog implements ReplicatedLog {
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
+    private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
     private final ProposalTracker proposals;
     private final SnapshotStore snapshots;
     private final StateMachineAdapter adapter;
@@ -68,6 +70,9 @@ public final class RaftLog implements ReplicatedLog {
     private final PeerClient peers;
     private final QuorumBarrier barrier;
     private final Thread monitorThread;
+
+    /** Keeps {@link #close} from overlapping a start in the background. */
+    private final Object startLock = new Object();
 
     /** Runs barrier rounds, timeouts and leadership listeners. */
     private final ScheduledThreadPoolExecutor timerThread;
@@ -137,25 +142,47 @@ public final class RaftLog implements ReplicatedLog {
      * @throws UncheckedIOException if the port is taken, or the directory is locked or corrupt
      */
     public static ReplicatedLog startLog(LogOptions options, StateMachine stateMachine) {
-        RatisSettings.disableProcessExit();
-        RaftLog log = null;
+        RaftLog log = createLog(options, stateMachine, CompletableFuture.completedFuture(null));
         try {
-            log = new RaftLog(options, stateMachine);
             log.startReplica();
-            return log;
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+        log.monitorThread.start();
+        return log;
+    }
+
+    /**
+     * Like {@link #startLog}, but returns at once, and reads the disk in the background when {@code precondition} has
+     * completed in any way. Until then the log is not ready. A failure to start is a fatal error of the log.
+     */
+    public static ReplicatedLog startLogAfter(
+            CompletableFuture<?> precondition, LogOptions options, StateMachine stateMachine) {
+        RaftLog log = createLog(options, stateMachine, precondition);
+        log.monitorThread.start();
+        return log;
+    }
+
+    private static RaftLog createLog(LogOptions options, StateMachine stateMachine, CompletableFuture<?> precondition) {
+        RatisSettings.disableProcessExit();
+        try {
+            return new RaftLog(options, stateMachine, precondition);
         } catch (IOException | RuntimeException e) {
-            if (log != null) {
-                log.close();
-            }
-            throw new UncheckedIOException(
-                    "Cannot start log " + options.groupName() + " on port="
-                            + options.getLocalPeer().port() + " in directory=" + options.directory() + ": "
-                            + Throwables.getRootCause(e),
-                    new IOException(e));
+            throw createStartFailure(options, e);
         }
     }
 
-    private RaftLog(LogOptions options, StateMachine stateMachine) throws IOException {
+    private static UncheckedIOException createStartFailure(LogOptions options, Exception cause) {
+        return new UncheckedIOException(
+                "Cannot start log " + options.groupName() + " on port="
+                        + options.getLocalPeer().port() + " in directory=" + options.directory() + ": "
+                        + Throwables.getRootCause(cause),
+                new IOException(cause));
+    }
+
+    private RaftLog(LogOptions options, StateMachine stateMachine, CompletableFuture<?> precondition)
+            throws IOException {
         this.options = options;
         directory = openDirectory(options);
         timerThread = createExecutor(options.groupName() + "-timer");
@@ -164,7 +191,7 @@ public final class RaftLog implements ReplicatedLog {
         monitorThread = Thread.ofPlatform()
                 .name(options.groupName() + "-monitor")
                 .daemon()
-                .unstarted(this::catchUpAndWatchLeader);
+                .unstarted(() -> runMonitor(precondition));
         proposals = new ProposalTracker(options.groupName(), options.tuning().appendTimeout());
         snapshots = new SnapshotStore(directory.getGroupDirectory());
         adapter =
@@ -200,7 +227,19 @@ public final class RaftLog implements ReplicatedLog {
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
 
-    private void startReplica() throws IOException {
+    private void startReplica() {
+        synchronized (startLock) {
+            try {
+                if (!isStarted && !isStopped.get()) {
+                    startServer();
+                }
+            } catch (IOException | RuntimeException e) {
+                throw createStartFailure(options, e);
+            }
+        }
+    }
+
+    private void startServer() throws IOException {
         server.start();
         replica.checkLogIsContiguous();
         if (directory.consumeDataLossAcceptance()) {
@@ -219,7 +258,6 @@ public final class RaftLog implements ReplicatedLog {
                 () -> transport
                         .getAppenders()
                         .forEach(appender -> appender.reconnectIfSilent(FOLLOWER_SILENCE_TIMEOUT)));
-        monitorThread.start();
     }
 
     @Override
@@ -288,7 +326,7 @@ public final class RaftLog implements ReplicatedLog {
             }
             if (adapter.getStartedSnapshotIndex() < minimumIndex) {
                 // Only the apply thread may capture a snapshot, and it runs only for an entry.
-                adapter.requestSnapshot();
+                adapter.getSnapshotSchedule().requestSnapshot();
                 proposeEntry(null).join();
             }
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
@@ -303,7 +341,9 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public synchronized void close() {
         stopLog();
-        monitorThread.interrupt();
+        synchronized (startLock) {
+            monitorThread.interrupt();
+        }
         peers.close();
         // RaftServer.close would release the directory only in the background.
         replica.close();
@@ -333,8 +373,10 @@ public final class RaftLog implements ReplicatedLog {
         return transport.fenceTerm(term);
     }
 
-    private void catchUpAndWatchLeader() {
+    private void runMonitor(CompletableFuture<?> precondition) {
         try {
+            precondition.handle((_, _) -> true).get();
+            startReplica();
             new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
@@ -343,7 +385,7 @@ public final class RaftLog implements ReplicatedLog {
             new FailoverTrigger(options, server, replica, transport::getLeaderContactTime).watchLeader();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | ExecutionException | RuntimeException e) {
             failLog(e);
         }
     }
@@ -373,10 +415,21 @@ public final class RaftLog implements ReplicatedLog {
                 : peers.proposeEntry(leader, entry, options.tuning().appendTimeout());
         return refusal.thenApply(isRefused -> {
             if (isRefused) {
-                var _ = senderThread.schedule(this::scheduleSend, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+                scheduleRetry();
             }
             return isRefused;
         });
+    }
+
+    /** A retry sends every queued proposal, so with one timer per refusal the timers would multiply. */
+    private void scheduleRetry() {
+        if (isRetryScheduled.compareAndSet(false, true)) {
+            Runnable retry = () -> {
+                isRetryScheduled.set(false);
+                scheduleSend();
+            };
+            var _ = senderThread.schedule(retry, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        }
     }
 
     private void runTick() {
@@ -387,6 +440,10 @@ public final class RaftLog implements ReplicatedLog {
         updateLeadership();
         proposals.failExpired();
         peers.closeSilentConnections();
+        if (isReady() && adapter.getSnapshotSchedule().detectEndOfBulkLoad()) {
+            // A snapshot starts only with an entry. If this one fails, the next one starts it.
+            var _ = proposeEntry(null);
+        }
         if (proposals.hasQueued()) {
             scheduleSend();
         }

@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.base.Ticker;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.StateMachine;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -31,13 +31,11 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final SnapshotStore snapshots;
     private final ProposalTracker proposals;
     private final Listener listener;
+    private final SnapshotSchedule schedule;
     private final AppliedPosition appliedPosition = new AppliedPosition();
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
-    private final AtomicBoolean isSnapshotRequested = new AtomicBoolean();
     private volatile long startedSnapshotIndex;
-    private long entryCountSinceSnapshot;
-    private long bytesSinceSnapshot;
 
     /** Callbacks on threads of Ratis, which may hold its locks. They must not block. */
     interface Listener {
@@ -61,15 +59,16 @@ final class StateMachineAdapter extends BaseStateMachine {
         this.snapshots = snapshots;
         this.proposals = proposals;
         this.listener = listener;
+        schedule = new SnapshotSchedule(options.tuning(), Ticker.systemTicker());
     }
 
     AppliedPosition getAppliedPosition() {
         return appliedPosition;
     }
 
-    /** Makes the next entry start a snapshot, unless one is being written or sent. */
-    void requestSnapshot() {
-        isSnapshotRequested.set(true);
+    /** A snapshot that is due starts with the next entry, unless one is being written or sent. */
+    SnapshotSchedule getSnapshotSchedule() {
+        return schedule;
     }
 
     /** Returns the last index of the newest snapshot that is written or being written. */
@@ -97,8 +96,7 @@ final class StateMachineAdapter extends BaseStateMachine {
                 byte[] payload = new byte[data.remaining()];
                 data.get(payload);
                 result = stateMachine.applyEntry(entry.getIndex(), payload);
-                entryCountSinceSnapshot++;
-                bytesSinceSnapshot += payload.length;
+                schedule.recordEntry(payload.length);
             }
             recordAppliedEntry(TermIndex.valueOf(entry));
             if (isValid) {
@@ -128,29 +126,22 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     private void startSnapshotIfDue() {
-        boolean isDue = isSnapshotRequested.get()
-                || entryCountSinceSnapshot >= options.tuning().snapshotEntryCount()
-                || bytesSinceSnapshot >= options.tuning().snapshotBytes();
-        if (!isDue || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
+        if (!schedule.isDue() || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
             return;
         }
-        isSnapshotRequested.set(false);
-        entryCountSinceSnapshot = 0;
-        bytesSinceSnapshot = 0;
         TermIndex lastEntry = appliedPosition.getPosition();
         startedSnapshotIndex = lastEntry.getIndex();
+        long purgeIndex = schedule.startSnapshot(snapshots.getLastEntry().getIndex(), lastEntry.getIndex());
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
         snapshotWrite = CompletableFuture.runAsync(
-                () -> writeSnapshot(lastEntry, snapshot),
+                () -> writeSnapshot(lastEntry, snapshot, purgeIndex),
                 Thread.ofPlatform().name(options.groupName() + "-snapshot").daemon()::start);
     }
 
-    private void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot) {
+    private void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot, long purgeIndex) {
         try {
-            long previousIndex = snapshots.getLastEntry().getIndex();
             snapshots.writeSnapshot(lastEntry, snapshot);
-            // The entries since the previous snapshot stay, so that a follower slightly behind needs no snapshot.
-            var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(previousIndex);
+            var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(purgeIndex);
         } catch (IOException | RuntimeException | Error e) {
             listener.onFatalError(e);
         }
@@ -175,8 +166,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             snapshots.adoptReceivedSnapshot();
             TermIndex lastEntry = snapshots.restoreInto(stateMachine);
             proposals.failInFlight();
-            entryCountSinceSnapshot = 0;
-            bytesSinceSnapshot = 0;
+            schedule.resetInterval();
             recordAppliedEntry(lastEntry);
             lifeCycleState = LifeCycle.State.RUNNING;
         } catch (IOException | RuntimeException e) {

@@ -74,7 +74,7 @@ class FailoverTriggerTest {
                 TestGroup.HOST,
                 unusedPath,
                 new LogOptions.TlsFiles(unusedPath, unusedPath, unusedPath),
-                new LogOptions.Tuning(electionTimeout, electionTimeout, electionTimeout, 1, 1),
+                new LogOptions.Tuning(electionTimeout, electionTimeout, electionTimeout, 1, 1, 1, 1),
                 _ -> {});
         Timestamp contactTime = Timestamp.currentTime().addTimeMs(-silence.toMillis());
         new FailoverTrigger(options, createServer(grantingNodeIds), new FixedReplicaView(), () -> contactTime)

@@ -46,6 +46,30 @@ class RaftLogTest {
     }
 
     @Test
+    void readsItsDiskOnlyAfterThePreconditionAndThenServesQueuedAppends() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            group.appendValue(0, "before");
+            group.stopNodes(0);
+            RaftLog.startLogAfter(new CompletableFuture<>(), group.getOptions(0), new ListStateMachine())
+                    .close();
+            var precondition = new CompletableFuture<Void>();
+            var stateMachine = new ListStateMachine();
+
+            try (var log = RaftLog.startLogAfter(precondition, group.getOptions(0), stateMachine)) {
+                CompletableFuture<AppliedEntry> append = log.appendEntry("after".getBytes(UTF_8));
+                assertThatThrownBy(() -> log.readBarrier().join()).hasCauseInstanceOf(LogUnavailableException.class);
+                assertThat(log.getStatus().isReady()).isFalse();
+                assertThat(stateMachine.getValues()).isEmpty();
+
+                precondition.complete(null);
+
+                TestGroup.getResult(append);
+                assertThat(stateMachine.getValues()).containsExactly("before", "after");
+            }
+        }
+    }
+
+    @Test
     void appliesEachEntryOnceAcrossLeadershipTransferAndLeaderLoss() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
             int firstLeader = group.awaitLeader();

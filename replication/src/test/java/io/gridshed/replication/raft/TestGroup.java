@@ -52,7 +52,9 @@ final class TestGroup implements AutoCloseable {
                 TIMEOUT,
                 LogOptions.Tuning.CONTROL.barrierTimeout(),
                 snapshotEntryCount,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                1);
         for (int node = 0; node < voterCount; node++) {
             addPeer(true);
         }

@@ -51,10 +51,10 @@ public final class SegmentStore implements ReadingStore {
     private final ReadingGrid grid;
     private final long memtableBytes;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final ExecutorService flushThread = createExecutor("readings-flush", FLUSH_NICE_INCREMENT);
+    private final ExecutorService flushThread = createExecutor("readings-flush");
 
     /** The only thread that removes segments. */
-    private final ExecutorService compactionThread = createExecutor("readings-compaction", COMPACTION_NICE_INCREMENT);
+    private final ExecutorService compactionThread = createExecutor("readings-compaction");
 
     /** Held for reading while a view is in use, and for writing while segments or memtables are closed. */
     private final ReadWriteLock viewLock = new ReentrantReadWriteLock();
@@ -89,6 +89,12 @@ public final class SegmentStore implements ReadingStore {
         this.fatalErrorHandler = fatalErrorHandler;
         activeMemtable = new Memtable(grid);
         view = new View(ImmutableListMultimap.of(), List.of(activeMemtable));
+        compactionThread.execute(() -> ThreadPriorities.lowerCurrentThread(COMPACTION_NICE_INCREMENT));
+    }
+
+    /** Call this once, after the log's replay: the replay waits for flushes, and a priority cannot be raised again. */
+    public void lowerFlushPriority() {
+        flushThread.execute(() -> ThreadPriorities.lowerCurrentThread(FLUSH_NICE_INCREMENT));
     }
 
     @Override
@@ -340,10 +346,8 @@ public final class SegmentStore implements ReadingStore {
                 executor);
     }
 
-    private static ExecutorService createExecutor(String name, int niceIncrement) {
-        ExecutorService executor = Executors.newSingleThreadExecutor(
+    private static ExecutorService createExecutor(String name) {
+        return Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());
-        executor.execute(() -> ThreadPriorities.lowerCurrentThread(niceIncrement));
-        return executor;
     }
 }

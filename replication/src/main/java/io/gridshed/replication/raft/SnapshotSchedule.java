@@ -1,0 +1,82 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.base.Ticker;
+import io.gridshed.replication.LogOptions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Decides when a replica takes a snapshot, and which entries it then deletes. Thread-safe. */
+final class SnapshotSchedule {
+    /** A bulk load, such as an import, has ended when no entry of this size has come for {@link #BULK_LOAD_GAP}. */
+    private static final int BULK_ENTRY_BYTES = 64 << 10;
+
+    private static final Duration BULK_LOAD_GAP = Duration.ofSeconds(5);
+
+    private final LogOptions.Tuning tuning;
+    private final Ticker ticker;
+    private final Deque<Long> previousSnapshotIndexes = new ArrayDeque<>();
+    private long entryCount;
+    private long entryBytes;
+    private long lastBulkEntryNanos;
+    private boolean isRequested;
+    private boolean hasBulkLoadEnded;
+
+    SnapshotSchedule(LogOptions.Tuning tuning, Ticker ticker) {
+        this.tuning = tuning;
+        this.ticker = ticker;
+        lastBulkEntryNanos = ticker.read();
+    }
+
+    synchronized void recordEntry(int sizeBytes) {
+        entryCount++;
+        entryBytes += sizeBytes;
+        if (sizeBytes >= BULK_ENTRY_BYTES) {
+            lastBulkEntryNanos = ticker.read();
+        }
+    }
+
+    synchronized void requestSnapshot() {
+        isRequested = true;
+    }
+
+    /** Makes a snapshot due if a bulk load has ended, which a restart would have to replay. Returns true once for it. */
+    synchronized boolean detectEndOfBulkLoad() {
+        if (hasBulkLoadEnded
+                || entryBytes < tuning.bulkLoadBytes()
+                || ticker.read() - lastBulkEntryNanos < BULK_LOAD_GAP.toNanos()) {
+            return false;
+        }
+        hasBulkLoadEnded = true;
+        return true;
+    }
+
+    synchronized boolean isDue() {
+        return isRequested
+                || hasBulkLoadEnded
+                || entryCount >= tuning.snapshotEntryCount()
+                || entryBytes >= tuning.snapshotBytes();
+    }
+
+    /**
+     * Starts a new interval, and returns the last index that may be deleted once the snapshot at {@code index} is
+     * written. Recent intervals stay, so that a follower slightly behind needs no snapshot. A bulk load does not: running
+     * followers have it, and every start would read it.
+     */
+    synchronized long startSnapshot(long previousIndex, long index) {
+        previousSnapshotIndexes.addLast(previousIndex);
+        if (previousSnapshotIndexes.size() > tuning.retainedIntervalCount()) {
+            previousSnapshotIndexes.removeFirst();
+        }
+        long purgeIndex = hasBulkLoadEnded ? index : previousSnapshotIndexes.getFirst();
+        resetInterval();
+        return purgeIndex;
+    }
+
+    synchronized void resetInterval() {
+        entryCount = 0;
+        entryBytes = 0;
+        isRequested = false;
+        hasBulkLoadEnded = false;
+    }
+}
