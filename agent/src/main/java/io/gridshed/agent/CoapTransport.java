@@ -19,12 +19,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** After this many, the link closes its session and tries another node. */
     private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
 
-    private static final int KEEPALIVE_TIMEOUT_MILLIS = 3_000;
-    private static final int MAX_BACKOFF_MILLIS = 20_000;
-    private static final int MAX_BACKOFF_EXPONENT = 8;
-
-    /** A cancel may be waiting for a curtailed device, which needs up to three exchanges in a row after a restart. */
-    private static final int MAX_CURTAILED_BACKOFF_MILLIS = 5_000;
+    /** Nodes answer requests last during a burst of commands, and early retransmissions would prolong the burst. */
+    private static final int ROUTINE_TIMEOUT_MILLIS = 3_000;
 
     private final DeviceCore core;
     private final int connectionId;
@@ -90,6 +86,11 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             NodeLink link = links.getLink(index);
             link.clearFailures();
             link.scheduleExchange(nowMillis);
+            if (index > 0 && link.isHealthy()) {
+                // A standby needs only its router mapping back, for which a heartbeat is enough.
+                link.isKeepaliveScheduled = true;
+                link.remainingHeartbeatCount = Math.min(1, core.runtime.settings.heartbeatCount());
+            }
         }
         keepalives.resetInterval(nowMillis);
         roundTrip.clearSamples();
@@ -105,6 +106,16 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     public void requestSync(long nowMillis) {
         if (!links.getPrimary().isAwaitingReply()) {
             reportStatus(nowMillis);
+        }
+    }
+
+    /** Heartbeats do not reveal a failed primary, so the upload counts as a failed attempt. */
+    @Override
+    public void reportUploadTimeout(long nowMillis) {
+        NodeLink primary = links.getPrimary();
+        if (!primary.isAwaitingReply() && primary.failedAttemptCount == 0) {
+            primary.failedAttemptCount = 1;
+            primary.scheduleExchange(nowMillis);
         }
     }
 
@@ -178,7 +189,12 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (session == null) {
             nextHelloNumber = (nextHelloNumber + 1) % DeviceEndpoint.MAX_HELLO_NUMBER;
             DeviceEndpoint.writeHello(
-                    core.credentials.deviceId(), connectionId, link.sessionNumber, nextHelloNumber, runtime.output);
+                    core.credentials.deviceId(),
+                    connectionId,
+                    link.sessionNumber,
+                    nextHelloNumber,
+                    links.isPrimary(link) && selectRetryPolicy(link) != RetryPolicy.ROUTINE,
+                    runtime.output);
             link.recordAttempt(nextHelloNumber, nowMillis);
         } else {
             boolean isPrimary = links.isPrimary(link);
@@ -191,12 +207,11 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                     nowMillis);
             link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
         }
-        long minTimeoutMillis = link.isKeepaliveScheduled ? runtime.addJitter(getKeepaliveTimeoutMillis()) : 0;
+        link.deadlineMillis = nowMillis + computeBackoffMillis(link);
         if (link.isKeepaliveScheduled) {
             link.remainingHeartbeatCount = runtime.settings.heartbeatCount();
         }
         link.isKeepaliveScheduled = false;
-        link.deadlineMillis = nowMillis + Math.max(minTimeoutMillis, computeBackoffMillis(link));
         sendOutput(link, session == null ? MessageKind.HELLO : MessageKind.SYNC);
     }
 
@@ -231,26 +246,36 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         }
     }
 
-    /** Nodes answer keepalives last during a burst of commands, and early retransmissions would prolong the burst. */
-    private int getKeepaliveTimeoutMillis() {
-        return Math.min(KEEPALIVE_TIMEOUT_MILLIS, core.runtime.settings.keepaliveMillis() / 8);
-    }
-
     /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
     private long computeBackoffMillis(NodeLink link) {
-        int exponent = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
-        if (isCatchingUp()) {
-            // Of a million returning devices, some lose eight exchanges in a row, and would be away for a minute.
-            exponent /= 2;
+        RetryPolicy policy = selectRetryPolicy(link);
+        int firstTimeoutMillis = roundTrip.getTimeoutMillis();
+        if (!policy.isPrompt) {
+            int routineMillis = Math.min(ROUTINE_TIMEOUT_MILLIS, core.runtime.settings.keepaliveMillis() / 8);
+            firstTimeoutMillis = Math.max(firstTimeoutMillis, routineMillis);
         }
-        long backoffMillis = (long) roundTrip.getTimeoutMillis() << Math.min(exponent, MAX_BACKOFF_EXPONENT);
-        int maxBackoffMillis = core.shadow.holdsCurtailment() ? MAX_CURTAILED_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS;
-        return core.runtime.addJitter(Math.min(backoffMillis, maxBackoffMillis));
+        int failureCount = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
+        return core.runtime.addJitter(policy.computeTimeoutMillis(firstTimeoutMillis, failureCount));
+    }
+
+    /** One session is enough to pull a command, so a standby's retries are the slowest. */
+    private RetryPolicy selectRetryPolicy(NodeLink link) {
+        boolean isPrimary = links.isPrimary(link);
+        if (isPrimary && isCatchingUp()) {
+            return RetryPolicy.CATCHING_UP;
+        }
+        if (roundTrip.getSmoothedMillis() == 0 || (links.getCount() == 1 && !link.isKeepaliveScheduled)) {
+            return RetryPolicy.PROMPT;
+        }
+        if (!isPrimary) {
+            return RetryPolicy.STANDBY;
+        }
+        return core.shadow.holdsCurtailment() ? RetryPolicy.CURTAILED : RetryPolicy.ROUTINE;
     }
 
     /** Returns whether the device still lacks its state or has a backlog, after its link has come up. */
     private boolean isCatchingUp() {
-        return isResuming || core.uploader.isDraining();
+        return isResuming || core.uploader.hasBacklog() || core.uploader.isDraining();
     }
 
     private void recordFailure(NodeLink link, long nowMillis) {
@@ -297,11 +322,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             link.scheduleExchange(nowMillis + computeBackoffMillis(link));
             return;
         }
-        // The other nodes may have restarted too, and a heartbeat would find that out only at its next turn.
-        for (int index = 0; index < links.getCount(); index++) {
-            if (links.getLink(index).isKeepaliveScheduled) {
-                links.getLink(index).scheduleExchange(nowMillis);
-            }
+        if (!links.isPrimary(link)) {
+            // The whole cell may have restarted. The primaries' handshakes then precede those of the standbys.
+            link.scheduleExchange(nowMillis + core.runtime.addJitter(core.runtime.settings.keepaliveMillis() / 2));
+            requestSync(nowMillis);
         }
     }
 

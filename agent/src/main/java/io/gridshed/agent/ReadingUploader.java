@@ -16,7 +16,7 @@ final class ReadingUploader {
     private static final int BACKLOG_TIMEOUT_MILLIS = 1_500;
 
     /** Nodes answer current readings last during a burst of commands, and retransmissions would prolong the burst. */
-    private static final int CURRENT_TIMEOUT_MILLIS = 5_000;
+    private static final int CURRENT_TIMEOUT_MILLIS = 4_500;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -49,14 +49,14 @@ final class ReadingUploader {
         if (hasPendingUpload()) {
             return;
         }
-        int bufferedCount = buffer.getBufferedReadingCount();
-        if (bufferedCount > UploadCredit.MAX_CURRENT_READING_COUNT) {
+        if (hasBacklog()) {
             long startMillis = credit.equals(UploadCredit.NONE) ? Long.MAX_VALUE : nowMillis + credit.delayMillis();
             deadlineMillis =
                     hasGrantedStart && creditReadingCount > 0 ? Math.min(deadlineMillis, startMillis) : startMillis;
         } else {
-            isDraining &= bufferedCount > 0;
-            deadlineMillis = bufferedCount == 0 ? Long.MAX_VALUE : nowMillis;
+            boolean hasReadings = buffer.getBufferedReadingCount() > 0;
+            isDraining &= hasReadings;
+            deadlineMillis = hasReadings ? nowMillis : Long.MAX_VALUE;
         }
     }
 
@@ -110,9 +110,12 @@ final class ReadingUploader {
         int bufferedCount = buffer.getBufferedReadingCount();
         boolean isBacklog = hasBacklog();
         isDraining = isBacklog || (isDraining && bufferedCount > 0);
-        if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
+        if (hasPendingUpload() && !isDraining) {
+            // A retransmission would add to the load of a node that is too busy to answer.
             suspendUploads();
-            // Current readings can wait for the next keepalive; a backlog asks for new credit at once.
+            transport.reportUploadTimeout(nowMillis);
+        } else if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
+            suspendUploads();
             if (isDraining) {
                 transport.requestSync(nowMillis);
             }
@@ -122,10 +125,6 @@ final class ReadingUploader {
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
             deadlineMillis = nowMillis + (isDraining ? BACKLOG_TIMEOUT_MILLIS : CURRENT_TIMEOUT_MILLIS);
-            if (attemptCount > 0 && !isDraining) {
-                // Heartbeats do not reveal a failed primary, and results would wait for these readings.
-                transport.requestSync(nowMillis);
-            }
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

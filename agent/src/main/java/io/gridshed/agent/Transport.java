@@ -20,6 +20,11 @@ interface Transport {
     /** Syncs with the primary unless a sync is outstanding. */
     void requestSync(long nowMillis);
 
+    /** Checks the primary with a sync, whose reply restarts the uploads. */
+    default void reportUploadTimeout(long nowMillis) {
+        requestSync(nowMillis);
+    }
+
     /** Sends to the primary, or drops the chunk if there is none. */
     void sendUpload(ReadingChunk chunk, boolean isBacklog);
 }

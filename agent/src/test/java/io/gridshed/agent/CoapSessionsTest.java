@@ -167,6 +167,9 @@ class CoapSessionsTest extends AgentTestBase {
         region.getNode(0).isUp = false;
         network.runFor(40_000);
         assertThat(region.getNode(1).isPrimary).isTrue();
+        // The session survives an overload of half a minute, and is replaced after four routine timeouts.
+        assertThat(region.getNode(2).createPush()).isNull();
+        network.runFor(40_000);
         assertThat(region.getNode(2).createPush()).isNotNull();
 
         region.getNode(0).restartProcess();
@@ -220,6 +223,33 @@ class CoapSessionsTest extends AgentTestBase {
         }
         region.setCurtailment();
         assertThat(network.runUntil(home.agent::isCurtailing, 60_000)).isLessThan(30_000);
+    }
+
+    @Test
+    void sendsAtMostTwiceItsIdleRateWhileNoNodeAnswers() {
+        connectHome();
+        network.runFor(30_000);
+        for (TestNode node : region.getNodes()) {
+            node.isUp = false;
+        }
+        int sentCount = home.sentDatagramCount;
+
+        network.runFor(150_000);
+
+        assertThat(home.sentDatagramCount - sentCount).isBetween(12, 24);
+    }
+
+    @Test
+    void opensItsPrimarySessionFirstAfterARestartOfEveryNode() {
+        connectHome();
+        region.getNodes().forEach(TestNode::restartProcess);
+
+        network.runUntil(() -> region.getNode(0).createPush() != null, 30_000);
+
+        network.runFor(10_000);
+        assertThat(region.getNode(1).createPush()).isNull();
+        network.runFor(20_000);
+        assertThat(region.getNode(1).createPush()).isNotNull();
     }
 
     @Test

@@ -38,6 +38,7 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     long routerTimeoutMillis = 30_000;
     int driftPpm;
     int completedSyncCount;
+    int sentDatagramCount;
 
     private final TestNetwork network;
     private final AgentRuntime runtime;
@@ -154,6 +155,7 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         if (isOnline && !blocksUdp) {
+            sentDatagramCount++;
             lastSentMillis.put(node, network.nowMillis);
             byte[] bytes = datagram.toByteArray();
             network.transmitDatagram(() -> network.nodes.get(node).receiveDatagram(this, kind, bytes));

@@ -56,6 +56,10 @@ public final class OscoreOption {
         return kid;
     }
 
+    public boolean hasKidContext() {
+        return kidContextLength >= 0;
+    }
+
     public byte @Nullable [] copyKidContext() {
         return kidContextLength < 0
                 ? null

@@ -30,6 +30,7 @@ public final class DatagramHeader {
     private Kind kind = Kind.INVALID;
     private int deviceIndex;
     private String deviceId = "";
+    private boolean isUrgentHello;
 
     public Kind parseDatagram(byte[] array, int offset, int length) {
         try {
@@ -67,6 +68,7 @@ public final class DatagramHeader {
             return Kind.INVALID;
         }
         deviceId = payload.readString("deviceId length", Limits.MAX_IDENTIFIER_LENGTH);
+        isUrgentHello = payload.getRemaining() > 0 && (payload.readByte() & SessionFormat.URGENT_HELLO_FLAG) != 0;
         return Kind.HELLO;
     }
 
@@ -82,6 +84,11 @@ public final class DatagramHeader {
     /** Returns the claimed identifier of a hello. */
     public String getDeviceId() {
         return deviceId;
+    }
+
+    /** Returns whether this is a hello that claims urgency, or the request that completes a handshake. */
+    public boolean isUrgentHandshake() {
+        return kind == Kind.HELLO ? isUrgentHello : kind == Kind.REQUEST && option.hasKidContext();
     }
 
     RequestHandle createHandle(int serverNonce) {

@@ -47,13 +47,22 @@ public final class DeviceEndpoint {
     private final OscoreCipher cipher = new OscoreCipher();
     private final ContextDeriver deriver = new ContextDeriver();
 
-    /** {@code helloNumber}, at most {@link #MAX_HELLO_NUMBER}, comes back in the answer. */
+    /**
+     * @param helloNumber at most {@link #MAX_HELLO_NUMBER}; it comes back in the answer
+     * @param isUrgent whether the device may be missing a command, so that an overloaded node answers it first
+     */
     public static void writeHello(
-            String deviceId, int connectionId, int sessionNumber, int helloNumber, ByteWriter output) {
+            String deviceId,
+            int connectionId,
+            int sessionNumber,
+            int helloNumber,
+            boolean isUrgent,
+            ByteWriter output) {
         writeRequestHeader(packSessionName(connectionId, sessionNumber), KIND_HELLO, helloNumber, helloNumber, output);
         Coap.writePathAndMarker(output, SessionFormat.HELLO_PATH);
         int paddedLength = output.getLength() + SessionFormat.MIN_HELLO_PAYLOAD_LENGTH;
         output.writeByte(SessionFormat.PROTOCOL_VERSION).writeString(deviceId);
+        output.writeByte(isUrgent ? SessionFormat.URGENT_HELLO_FLAG : 0);
         while (output.getLength() < paddedLength) {
             output.writeByte(0);
         }

@@ -18,6 +18,9 @@ final class SessionFormat {
     /** A hello payload is padded to this length, so that the challenge is not longer than the hello. */
     static final int MIN_HELLO_PAYLOAD_LENGTH = 16;
 
+    /** In the optional byte that follows a hello's identifier. */
+    static final int URGENT_HELLO_FLAG = 1;
+
     /** The device's Sender ID is its device index. The two Sender IDs differ in length, and so are never equal. */
     static final int DEVICE_SENDER_ID_LENGTH = 4;
 

@@ -45,7 +45,7 @@ final class FuzzSession {
         var secret = new ProcessSecret(new SplittableRandom(1));
         node = new NodeEndpoint(secret, sessions, _ -> SessionFixture.DEVICE_KEY);
         backlog = new BacklogEndpoint(secret, _ -> SessionFixture.DEVICE_KEY);
-        hello = writeDatagram(() -> DeviceEndpoint.writeHello("d", 1, 1, 1, output));
+        hello = writeDatagram(() -> DeviceEndpoint.writeHello("d", 1, 1, 1, false, output));
         header.parseDatagram(hello, 0, hello.length);
         challenge = writeDatagram(() -> node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output));
         var reply = (FromNode.HelloReply) device.decodeDatagram(challenge, 0, challenge.length, _ -> null);

@@ -39,7 +39,7 @@ final class SessionFixture {
     }
 
     byte[] writeHello(String deviceId) {
-        DeviceEndpoint.writeHello(deviceId, CONNECTION_ID, SESSION_NUMBER, 1, output);
+        DeviceEndpoint.writeHello(deviceId, CONNECTION_ID, SESSION_NUMBER, 1, /* isUrgent= */ false, output);
         return output.toByteArray();
     }
 

@@ -103,6 +103,17 @@ class SessionTest {
     }
 
     @Test
+    void readsTheOptionalUrgencyFlagOfAHello() {
+        DeviceEndpoint.writeHello("d".repeat(20), 1, 1, 1, /* isUrgent= */ true, fixture.output);
+        byte[] hello = fixture.output.toByteArray();
+
+        fixture.header.parseDatagram(hello, 0, hello.length);
+        assertThat(fixture.header.isUrgentHandshake()).isTrue();
+        assertThat(fixture.header.parseDatagram(hello, 0, hello.length - 1)).isEqualTo(DatagramHeader.Kind.HELLO);
+        assertThat(fixture.header.isUrgentHandshake()).isFalse();
+    }
+
+    @Test
     void ignoresHelloWithoutPadding() {
         byte[] hello = fixture.writeHello("d");
         assertThat(fixture.header.parseDatagram(hello, 0, hello.length - 1)).isEqualTo(DatagramHeader.Kind.INVALID);

@@ -12,6 +12,7 @@ import io.gridshed.region.gateway.shard.GatewayCounter;
 import io.gridshed.region.gateway.shard.GatewaySettings;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** All durations are simulated time. */
@@ -116,6 +117,44 @@ class PushTest {
         cell.runFor(2500);
 
         assertThat(cell.devices.subList(offlineCount, DEVICE_COUNT)).allMatch(device -> device.agent.isCurtailing());
+    }
+
+    @Test
+    void answersTheHeartbeatOfADeviceWhosePushWaitsBehindOfflineDevices() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 100));
+        cell.unreachableDeviceCount = DEVICE_COUNT;
+        cell.devices.forEach(device -> device.agent.notifyLinkDown(cell.clock.getElapsedMillis()));
+        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(3000);
+        TestDevice device = cell.devices.getLast();
+        assertThat(device.agent.isCurtailing()).isFalse();
+        cell.unreachableDeviceCount = 0;
+        cell.transmissions.clear();
+
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(500);
+
+        assertThat(cell.transmissions)
+                .filteredOn(transmission -> transmission.deviceIndex() == DEVICE_COUNT - 1)
+                .filteredOn(Transmission::isCurtailment)
+                .extracting(Transmission::nodeIndex)
+                .satisfies(nodeIndexes -> assertThat(Set.copyOf(nodeIndexes)).hasSize(2));
+    }
+
+    @Test
+    void postponesKeepalivesBrieflyDuringABurst() {
+        var cell = SimulatedCell.connectDevices(2000, Map.of("shard_count", 1));
+        cell.runFor(5000);
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(200);
+        long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
+
+        cell.runFor(1500);
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isEqualTo(syncCount);
+
+        cell.runFor(600);
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount + 250);
     }
 
     @Test

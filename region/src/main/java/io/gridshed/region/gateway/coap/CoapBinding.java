@@ -90,7 +90,9 @@ public final class CoapBinding {
         int shardIndex = isUnknown ? 0 : core.getLayout().getShardIndex(deviceIndex);
         CoapShard coapShard = shards.get(shardIndex);
         GatewayShard shard = core.getShards().get(shardIndex);
-        (kind == Kind.RESPONSE ? shard.getConfirmationQueue() : shard.getRequestQueue())
+        (kind == Kind.RESPONSE
+                        ? shard.getConfirmationQueue()
+                        : shard.selectRequestQueue(deviceIndex, header.isUrgentHandshake()))
                 .submitTask(() -> coapShard.handleDatagram(deviceIndex, datagram, sender));
     }
 

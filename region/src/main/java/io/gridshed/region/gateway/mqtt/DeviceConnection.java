@@ -159,7 +159,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case Uplink.Sync sync -> {
                 Responder<SyncReply> responder =
                         createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
-                shard.getRequestQueue()
+                // A device reports no round-trip time until its first reply after a boot or after its link came up.
+                shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
                         .submitTask(() -> shard.handleSync(deviceIndex, sync.request(), table, responder));
             }
             case Uplink.PushResponse response ->
@@ -172,7 +173,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                     worker.getRequestQueue()
                             .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
                 } else {
-                    shard.getRequestQueue()
+                    shard.selectRequestQueue(deviceIndex, /* isUrgent= */ false)
                             .submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
                 }
             }

@@ -13,21 +13,32 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Serves the devices of one shard, in strict order of priority: releases, confirmations and curtailments, syncs,
- * current readings. Only during a reconnect storm do syncs share the thread with commands. Backlog, the fifth priority, has {@link BacklogWorker}s.
+ * current readings. Only the requests of devices that may be missing a command share the thread with commands. Backlog, the fifth
+ * priority, has {@link BacklogWorker}s.
  *
  * <p>A transport submits a task to one of the queues from any thread. The task runs inside {@link #runOnce},
  * authenticates its message and calls a {@code handle} method. All other methods belong to the shard's thread.
  */
 public final class GatewayShard implements Worker {
-    private static final int QUEUE_CAPACITY = 1 << 16;
+    private static final int CONFIRMATION_QUEUE_CAPACITY = 1 << 16;
 
-    /** During a reconnect storm, syncs get one pass in this many. journal/reconnect-storm-commands.md has the gain. */
-    private static final int STORM_SYNC_PASS_INTERVAL = 2;
+    /** A change of this many commands in one shard is a burst. */
+    private static final int MIN_BURST_DEVICE_COUNT = 2000;
+
+    /**
+     * How long a burst postpones routine requests, which is less than their timeout. The shard itself may have time for
+     * them, but their replies would compete with the commands for links and processors (journal/burst-on-one-machine.md).
+     */
+    private static final int BURST_HOLD_MILLIS = 2000;
 
     private final GatewayCore core;
     private final int shardIndex;
     private final TaskQueue confirmationQueue;
-    private final TaskQueue requestQueue;
+    private final RequestQueue requestQueue;
+
+    /** The requests of devices that have been away or lost their sessions. They may be missing a command, which no push can reach. */
+    private final RequestQueue urgentQueue;
+
     private final SessionStates sessions = new SessionStates();
     private final DeviceRateLimiter rateLimiter;
 
@@ -39,15 +50,15 @@ public final class GatewayShard implements Worker {
     private final SyncResponder syncs;
     private final UploadBatcher uploads;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
-    private final StormDetector storms = new StormDetector();
-    private int stormPassCount;
+    private long holdEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
     GatewayShard(GatewayCore core, int shardIndex) {
         this.core = core;
         this.shardIndex = shardIndex;
-        confirmationQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
-        requestQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
+        confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, core.getCounters());
+        requestQueue = new RequestQueue(core.getCounters());
+        urgentQueue = new RequestQueue(core.getCounters());
         rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
         confirmationRateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
         pushes = new PushScheduler(core, shardIndex, sessions);
@@ -60,25 +71,36 @@ public final class GatewayShard implements Worker {
         return confirmationQueue;
     }
 
-    /** Returns the queue for handshakes, syncs and current readings. */
-    public TaskQueue getRequestQueue() {
-        return requestQueue;
+    /**
+     * Returns the queue for a device's handshakes, syncs and current readings. Any thread may call this.
+     *
+     * @param deviceIndex negative for an unknown device
+     * @param isUrgent whether the transport knows that the device may be missing a command
+     */
+    public TaskQueue selectRequestQueue(int deviceIndex, boolean isUrgent) {
+        return (deviceIndex >= 0 && (isUrgent || isReturning(deviceIndex)) ? urgentQueue : requestQueue).getArrivals();
+    }
+
+    private boolean isReturning(int deviceIndex) {
+        int silentSeconds =
+                sessions.estimateSecondsSinceContact(core.getLayout().getSlot(deviceIndex), core.getMonotonicMillis());
+        return silentSeconds > core.getSettings().silentSessionS() / 2;
     }
 
     @Override
     public boolean runOnce() {
         nowMillis = core.getMonotonicMillis();
         pushes.advanceTo(nowMillis);
+        requestQueue.advanceTo(nowMillis);
+        urgentQueue.advanceTo(nowMillis);
         applyShadowChanges();
         recorder.publishDigestIfDue(nowMillis);
-        // A returning device may be waiting for its release, and pulls it. Unanswered, it also retries and changes
-        // nodes.
-        if (storms.isStorm(nowMillis) && ++stormPassCount % STORM_SYNC_PASS_INTERVAL == 0) {
-            boolean hadReplies = syncs.sendReplies(nowMillis);
-            if (requestQueue.runTasks() || hadReplies) {
-                return true;
-            }
-        }
+        boolean hadReplies = syncs.sendReplies(nowMillis);
+        boolean hadUrgentRequests = urgentQueue.runTasks();
+        return runNextBatch(hadUrgentRequests) || hadReplies || hadUrgentRequests;
+    }
+
+    private boolean runNextBatch(boolean hadUrgentRequests) {
         if (pushes.sendReleases()) {
             // Unread confirmations of releases would cause retransmissions.
             confirmationQueue.runTasks();
@@ -89,8 +111,8 @@ public final class GatewayShard implements Worker {
             return true;
         }
         // Uploads get a turn even while requests wait. Left unanswered, they would come back as more requests.
-        boolean hadSyncWork = syncs.sendReplies(nowMillis) || requestQueue.runTasks();
-        return uploads.runOnce(nowMillis) || hadSyncWork;
+        boolean hadRequests = !hadUrgentRequests && nowMillis >= holdEndMillis && requestQueue.runTasks();
+        return uploads.runOnce(nowMillis) || hadRequests;
     }
 
     /**
@@ -108,10 +130,10 @@ public final class GatewayShard implements Worker {
         core.getCounters().incrementCount(GatewayCounter.SYNCS);
         if (link != null) {
             int slot = core.getLayout().getSlot(deviceIndex);
+            pushes.handleDeviceContact(slot);
             sessions.recordSync(slot, request, link, nowMillis);
             pushes.scheduleProbe(slot, request.probeDelayMillis());
         }
-        storms.recordSync(request, nowMillis);
         recorder.recordStatus(deviceIndex, request.status());
         syncs.addRequest(deviceIndex, request, responder, nowMillis);
     }
@@ -157,6 +179,11 @@ public final class GatewayShard implements Worker {
         RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
         if (deviceIndexes != null) {
             ShardLayout layout = core.getLayout();
+            // A hold is never extended, so that a series of rounds cannot starve the requests.
+            if (deviceIndexes.getCardinality() / layout.shardCount() >= MIN_BURST_DEVICE_COUNT
+                    && nowMillis >= holdEndMillis + 2 * BURST_HOLD_MILLIS) {
+                holdEndMillis = nowMillis + BURST_HOLD_MILLIS;
+            }
             deviceIndexes.forEach((int deviceIndex) -> {
                 if (layout.getShardIndex(deviceIndex) == shardIndex) {
                     pushes.handleCommandChange(layout.getSlot(deviceIndex));

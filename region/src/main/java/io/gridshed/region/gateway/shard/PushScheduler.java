@@ -161,6 +161,16 @@ final class PushScheduler {
         }
     }
 
+    /**
+     * Call this before a sync is recorded. It withdraws a push from the slow queue for offline devices, so that even a
+     * heartbeat is answered with the command.
+     */
+    void handleDeviceContact(int slot) {
+        if (slot < isDue.length && isDue[slot] && isSilent(slot)) {
+            isDue[slot] = false;
+        }
+    }
+
     /** Returns whether a push is queued, or follows within one timeout unless the device confirms first. */
     boolean isPushImminent(int slot) {
         return slot < isDue.length

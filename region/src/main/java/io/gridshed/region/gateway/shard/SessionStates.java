@@ -64,6 +64,12 @@ final class SessionStates {
         return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
     }
 
+    /** The same for any thread, which may see an older contact than the last. It is 0 before the first contact. */
+    int estimateSecondsSinceContact(int slot, long nowMillis) {
+        int[] times = contactTimeSeconds;
+        return slot < times.length && times[slot] != 0 ? (int) (nowMillis / 1000) - times[slot] : 0;
+    }
+
     private void ensureCapacity(int slot) {
         if (slot >= links.length) {
             int capacity = ShardLayout.computeCapacity(slot);

@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.shard;
 
+import org.jctools.queues.MessagePassingQueue;
 import org.jctools.queues.MpscArrayQueue;
 
 /** Received messages that wait for a worker. A full queue drops the new message, which its device sends again. */
@@ -23,6 +24,11 @@ public final class TaskQueue {
 
     /** Runs one batch of tasks, and returns whether there was any. */
     boolean runTasks() {
-        return tasks.drain(Runnable::run, Worker.BATCH_SIZE) > 0;
+        return drainTasks(Runnable::run, Worker.BATCH_SIZE) > 0;
+    }
+
+    /** Passes up to {@code maxCount} tasks to {@code consumer}, and returns their number. */
+    int drainTasks(MessagePassingQueue.Consumer<Runnable> consumer, int maxCount) {
+        return tasks.drain(consumer, maxCount);
     }
 }
