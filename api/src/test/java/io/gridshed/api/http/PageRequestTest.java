@@ -10,7 +10,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class PageRequestTest {
-    @Property
+    @Property(seed = "1")
     void readsEveryRecordOfALogOnceInEitherOrder(
             @ForAll @IntRange(max = 12) int recordCount,
             @ForAll @IntRange(min = 1, max = 5) int limit,

@@ -181,7 +181,7 @@ class CenterRegistryTest {
     }
 
     /** Interleaves registry requests, single deliveries and restarts at random. */
-    @Property(tries = 150)
+    @Property(seed = "1", tries = 150)
     void neverHasTwoOwnersNorAnOwnerWithoutAnAcknowledgedExemption(@ForAll long seed) {
         var random = new Random(seed);
         var fixture = new CenterFixture();

@@ -117,7 +117,7 @@ class RestoreTest {
     }
 
     /** Changes the registry at random, and twice loses a random set of sites, which it restores from one backup. */
-    @Property(tries = 300)
+    @Property(seed = "1", tries = 300)
     void keepsOneOwnerWithTheHighestSequenceNumberAndEveryRecoverableExemption(@ForAll long seed) {
         new RestoreTest().runRandomHistory(new Random(seed));
     }

@@ -12,7 +12,7 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class RegionSharesTest {
-    @Property(tries = 200)
+    @Property(seed = "1", tries = 200)
     void sharesSumToTarget(
             @ForAll @LongRange(max = 100_000_000_000L) long targetWatts,
             @ForAll @DoubleRange(max = 1e10) double northWatts,

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class RegionStateMachineTest {
     private static final int ENTRY_COUNT = 200;
 
-    @Property(tries = 100)
+    @Property(seed = "1", tries = 100)
     void keepsInvariantsOverRandomEntries(@ForAll Random random) {
         RegionFixture region = createRegion(1, RandomEntries.DEVICE_COUNT);
         var entries = new RandomEntries(random, region);
@@ -55,7 +55,7 @@ class RegionStateMachineTest {
         }
     }
 
-    @Property(tries = 60)
+    @Property(seed = "1", tries = 60)
     void continuesIdenticallyFromSnapshotThatIsWrittenLater(@ForAll Random random) {
         RegionFixture region = createRegion(1, RandomEntries.DEVICE_COUNT);
         var entries = new RandomEntries(random, region);

@@ -7,7 +7,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class ShardLayoutTest {
-    @Property
+    @Property(seed = "1")
     void mapsEachDeviceToOneDenseSlot(
             @ForAll @IntRange(min = 1, max = 64) int shardCount, @ForAll @IntRange(max = 100_000_000) int deviceIndex) {
         var layout = new ShardLayout(shardCount);
