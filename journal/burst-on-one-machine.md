@@ -85,6 +85,19 @@ A second series, on another such machine:
 On an idle machine those steps gain about 0.4 s for a second event, and nothing that we can show for a first event or a cancel.
 The target of 3 s is missed.
 
+## Postponing routine requests
+
+Strict priorities act only within a shard. A shard that waited for its pace, or had finished, still answered keepalives and uploads, and the
+counters showed all of them being served during a burst. Now a burst postpones them for 2 s, which is below their timeout. Reach p95 in seconds, 1.25M
+devices, on two slow 8-core machines in opposite order:
+
+| | First event | Cancel | Second event |
+|---|---|---|---|
+| Without | 7.5, 5.8 | 4.4, 3.5 | 6.6, 5.4 |
+| With | 5.5, 5.7 | 4.7, 3.7 | 4.1, 4.9 |
+
+Events gained in all four pairs and cancels lost 0.2 s in both. The first machine's gain is partly a change in its speed.
+
 ## Wrong guesses
 
 - We took 3.6M devices on 23 cores for a scale model of 5M on 32. The last 9 cores added only 15-35% of throughput. Builds had

@@ -15,19 +15,19 @@ for the dead leader's devices, and unanswered pushes earn no budget. We found th
 | A last queue that may use the budget above a reserve | It would still spend what first pushes had earned, before the standby's delay ends. Not measured. |
 | **A last queue with its own fixed budget** | Chosen. It holds silent sessions and attempts after the fourth. |
 
-The price: a device that returns without noticing its outage can get a curtailment late, because its heartbeat is not answered
-while a push is queued. A curtailed device always syncs in full, so a release is not delayed.
+At first a device that returned without noticing its outage could get a curtailment late, because its heartbeat was not answered
+while a push was queued. Its contact now withdraws that push, and the heartbeat is answered.
 
 ## Syncs behind commands
 
 With strict priorities, a device that returns during a burst waits for the whole burst, times out, and changes nodes. With 3.6M
 devices on 23 cores and two bursts inside one storm, returning devices took 5.7 s (p95).
 
-Now a shard that sees over 100 returning devices a second gives syncs every second turn. We estimate that doing so always would
+So a shard that saw over 100 returning devices a second gave syncs every second turn. We estimate that doing so always would
 cost 9% of the reach time, for keepalives that nobody waits for. The whole `reconnect-storm` at 5M (e422ba8) then gave 2.7 s. That
 scenario has one burst per storm, so the two figures do not give this change's own gain.
 
-## What still fails
+## What still failed
 
 `storm-burst` returns 450,000 devices within 2 s. At 5M on one machine (e422ba8) the machine stayed saturated long after that, the
 kernel dropped about 900,000 datagrams in the first 10 s, and returning devices took 20 s (p95). Our reading is a feedback loop:
@@ -36,5 +36,5 @@ starts a handshake with another node.
 
 We tried letting a returning device's first three timeouts double again. The one run was far worse (61 s), but it says nothing about
 the change: the machine needed 16 cores instead of 10 for the same idle traffic before the storm began. It does show that with
-that much less CPU, this storm also delays commands, to 27 s in the worst region. The change is not kept. The next things to try are
-accepting replies to older attempts, and a cheap "retry later" from a node whose request queue is long.
+that much less CPU, this storm also delays commands, to 27 s in the worst region. The change is not kept. [retry-collapse.md](retry-collapse.md) has the
+remedy, which also replaced the rule above.
