@@ -1,5 +1,7 @@
 package io.gridshed.core.device;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,18 @@ class IntColumnTest {
         assertThat(column.getValue(3 + (1 << 14))).isZero();
         assertThat(column.getValue(5_000_000)).isZero();
         assertThat(column.getValue(-1)).isZero();
+    }
+
+    @Test
+    void keepsAllValuesWhileAPageWidens() {
+        int[] values = {255, 256, 65_535, 65_536, -1, 1};
+
+        for (int index = 0; index < values.length; index++) {
+            column.setValue(index, values[index]);
+
+            assertThat(IntStream.rangeClosed(0, index).map(column::getValue).toArray())
+                    .isEqualTo(Arrays.copyOf(values, index + 1));
+        }
     }
 
     @Test
