@@ -24,7 +24,7 @@ MESSAGE
 
 # Replaces this process with the CLI. The first parameter is the class path; the rest are the CLI's arguments.
 run_cli() {
-  local classpath=$1
+  local classpath=$1 classpath_entry=${1%%:*}
   shift
   # Compile the branches that only an event takes, so that the first event does not deoptimize.
   local latency_options="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:MetaspaceSize=256m"
@@ -46,5 +46,6 @@ run_cli() {
   CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     --add-opens=java.base/java.lang=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
+    -Dgridshed.classArchiveDirectory="${classpath_entry%/*}" \
     $command_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }

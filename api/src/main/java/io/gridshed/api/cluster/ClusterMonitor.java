@@ -71,6 +71,7 @@ public final class ClusterMonitor implements AutoCloseable {
                 progressListener.accept(node.site() + " is ready");
             }
         }
+        processes.archiveLoadedClasses();
     }
 
     @Override

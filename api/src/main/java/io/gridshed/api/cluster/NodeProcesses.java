@@ -1,5 +1,7 @@
 package io.gridshed.api.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Splitter;
 import io.gridshed.api.config.ClusterDirectory;
 import java.io.IOException;
@@ -22,12 +24,15 @@ public final class NodeProcesses {
     /** The option that makes {@code gridshed server} exit when its standard input closes. */
     public static final String SUPERVISED_OPTION = "--supervised";
 
+    private static final Path JAVA_COMMAND = Path.of(System.getProperty("java.home"), "bin", "java");
     private static final String MAIN_CLASS = "io.gridshed.cli.Main";
     private static final List<Integer> SIGNAL_EXIT_STATUSES = List.of(128 + 9, 128 + 15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterDirectory directory;
     private final int nodeCount;
+    private final @Nullable ClassArchive classArchive = ClassArchive.findForThisProcess().orElse(null);
+    private final AtomicBoolean isClassArchiveRequested = new AtomicBoolean();
     /** Holds each child's standard input open; a garbage-collected {@link Process} would close it. */
     private final Map<String, Process> children = new ConcurrentHashMap<>();
 
@@ -45,7 +50,7 @@ public final class NodeProcesses {
         Files.createDirectories(directory.resolvePath("logs"));
         Files.createDirectories(directory.resolvePath("run"));
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(JAVA_COMMAND.toString());
         command.addAll(prepareJavaOptions(nodeId));
         command.addAll(extraJavaOptions);
         command.addAll(
@@ -105,6 +110,18 @@ public final class NodeProcesses {
         return directory.resolvePath("logs").resolve(nodeId + ".log");
     }
 
+    /** Call this once the nodes are ready, and so have loaded the classes that a start needs. It does not wait. */
+    void archiveLoadedClasses() throws IOException {
+        if (classArchive != null && !isClassArchiveRequested.getAndSet(true)) {
+            var _ = classArchive.startCreation(
+                    JAVA_COMMAND, children.keySet().stream().map(this::getClassListFile).toList());
+        }
+    }
+
+    private Path getClassListFile(String nodeId) {
+        return directory.resolvePath("run").resolve(nodeId + ".classes");
+    }
+
     private List<ProcessHandle> findProcesses(Collection<String> nodeIds) {
         return nodeIds.stream().map(this::findProcess).flatMap(Optional::stream).toList();
     }
@@ -120,6 +137,9 @@ public final class NodeProcesses {
     private List<String> prepareJavaOptions(String nodeId) throws IOException {
         List<String> options = new ArrayList<>(NodeJavaOptions.createForThisMachine(nodeCount)
                 .prepareOptions(directory.resolvePath("run").resolve(nodeId + ".directives.json")));
+        if (classArchive != null) {
+            options.addAll(classArchive.getJavaOptions(getClassListFile(nodeId)));
+        }
         String userOptions = System.getenv().getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", "");
         options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(userOptions));
         return options;

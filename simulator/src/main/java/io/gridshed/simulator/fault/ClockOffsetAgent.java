@@ -30,9 +30,13 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
 
     private ClockOffsetAgent() {}
 
-    public static void premain(String offsetFile, Instrumentation instrumentation) throws IOException {
+    public static void premain(String offsetFile, Instrumentation instrumentation) throws IOException, ClassNotFoundException {
         offsetSegment = mapOffsetFile(Path.of(offsetFile), Arena.global());
-        instrumentation.addTransformer(new ClockOffsetAgent());
+        var transformer = new ClockOffsetAgent();
+        instrumentation.addTransformer(transformer);
+        Class.forName(CLOCK_CLASS.replace('/', '.'));
+        // While a transformer is registered, the JVM reads every class from its jar, also one that it has archived.
+        instrumentation.removeTransformer(transformer);
     }
 
     /** Called by the rewritten method. */
