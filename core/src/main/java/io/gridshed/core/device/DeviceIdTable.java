@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
@@ -36,6 +37,10 @@ public final class DeviceIdTable {
     private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
 
     private volatile int count;
+
+    /** Never read. Without a use of their values, the compiler would remove the loads of {@link #prefetchIds}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
 
     /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
     public static boolean isValidId(String id) {
@@ -98,6 +103,22 @@ public final class DeviceIdTable {
         return index;
     }
 
+    /**
+     * Loads the slots of {@code ids} into the processor's cache. Here the cache misses overlap, whereas a series of
+     * {@link #addId} calls waits for each in turn.
+     */
+    public void prefetchIds(List<String> ids) {
+        int[] hashes = new int[ids.size()];
+        for (int position = 0; position < hashes.length; position++) {
+            byte[] bytes = ids.get(position).getBytes(UTF_8);
+            hashes[position] = computeHash(bytes, 0, bytes.length);
+        }
+        AtomicIntegerArray currentSlots = slots;
+        for (int hash : hashes) {
+            prefetchChecksum += currentSlots.getPlain(hash & (currentSlots.length() - 1));
+        }
+    }
+
     private int storeBytes(byte[] bytes) {
         int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
         if (allocatedBytes - nextAddress <= bytes.length) {
@@ -120,8 +141,10 @@ public final class DeviceIdTable {
         // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
         int[] hashes = new int[count];
         for (int index = 0; index < hashes.length; index++) {
-            byte[] bytes = getIdBytes(index);
-            hashes[index] = computeHash(bytes, 0, bytes.length);
+            int address = addresses.getValue(index);
+            byte[] page = pages[address >>> PAGE_SHIFT];
+            int start = address & (PAGE_BYTES - 1);
+            hashes[index] = computeHash(page, start + 1, page[start]);
         }
         for (int index = 0; index < hashes.length; index++) {
             insertIndex(newSlots, index, hashes[index]);

@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -28,6 +29,7 @@ import org.roaringbitmap.RoaringBitmapWriter;
  */
 public final class DeviceTable {
     private static final int SNAPSHOT_PAGE_SIZE = 1 << 16;
+    private static final int PREFETCH_ID_COUNT = 1 << 10;
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
@@ -107,6 +109,12 @@ public final class DeviceTable {
         return writer.get();
     }
 
+    /** Speeds up the lookups of a batch of {@code devices} that is about to be written. */
+    public void prefetchRecords(List<DeviceRecord> devices) {
+        deviceIds.prefetchIds(Lists.transform(devices, DeviceRecord::getDeviceId));
+        homeIds.prefetchIds(Lists.transform(devices, DeviceRecord::getHomeId));
+    }
+
     /** Writes the record's fields. The key generation is only raised. */
     public void setRecord(int deviceIndex, DeviceRecord device) {
         setValue(DeviceField.DEVICE_TYPE, deviceIndex, device.getDeviceType());
@@ -152,7 +160,11 @@ public final class DeviceTable {
     }
 
     public void restoreIdPage(IdPage page) {
-        page.getIdsList().forEach(idTables.get(page.getTableIndex())::addId);
+        DeviceIdTable table = idTables.get(page.getTableIndex());
+        for (List<String> ids : Lists.partition(page.getIdsList(), PREFETCH_ID_COUNT)) {
+            table.prefetchIds(ids);
+            ids.forEach(table::addId);
+        }
         publishDevices();
     }
 
