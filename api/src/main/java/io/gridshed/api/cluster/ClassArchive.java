@@ -24,7 +24,7 @@ final class ClassArchive {
     /** Parameters: the java command, the class list, a temporary file and the archive. */
     private static final String CREATION_SCRIPT = """
             nice -n 19 "$1" -Xshare:dump -Xmx1g -XX:+UseParallelGC -XX:+UseCompactObjectHeaders \
-            -XX:SharedClassListFile="$2" -XX:SharedArchiveFile="$3" && rm -f "${4%/*}"/nodes-*.jsa && mv "$3" "$4"
+            --enable-native-access=ALL-UNNAMED -XX:SharedClassListFile="$2" -XX:SharedArchiveFile="$3" && rm -f "${4%/*}"/nodes-*.jsa && mv "$3" "$4"
             rm -f "$2" "$3"
             """;
 
@@ -50,7 +50,7 @@ final class ClassArchive {
     /** Returns the options that use the archive or, while there is none, that record classes in {@code classListFile}. */
     List<String> getJavaOptions(Path classListFile) {
         return Files.exists(archiveFile)
-                ? List.of("-XX:SharedArchiveFile=" + archiveFile, "-XX:+VerifySharedSpaces")
+                ? List.of("-XX:SharedArchiveFile=" + archiveFile, "-XX:+VerifySharedSpaces", "-Xlog:cds=off")
                 : List.of("-XX:DumpLoadedClassList=" + classListFile);
     }
 
