@@ -44,8 +44,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         version = "Gridshed 0.1.0",
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ScenarioCommand.class,
             BenchCommand.class,
@@ -68,9 +69,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BackupCommand.class,
             CertificateCommand.class,
             SecretCommand.class,
-            LogCommand.class
-        })
-public final class Main {
+            LogCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -82,11 +82,26 @@ public final class Main {
         // gRPC logs through java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    /** Returns only the subcommand that {@code arguments} name, if any: inspecting all takes half a second. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return named.isEmpty() ? SUBCOMMANDS : named;
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        var commandLine = new CommandLine(new Main());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((failure, _) -> reportInvalidUsage(failure))
                 .setExecutionExceptionHandler(Main::reportFailure);
