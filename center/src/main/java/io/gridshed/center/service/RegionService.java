@@ -130,10 +130,10 @@ public final class RegionService {
             case REBUILDING ->
                 "The cell is receiving its devices and exemptions, and dispatches nothing until it has all.";
             case CELL_ROLLED_BACK ->
-                "The cell has lost confirmed changes, as after a start from old disks. Back it up and restore it.";
+                "The cell has lost confirmed changes, as after a start from old disks. Restore it from a backup.";
             case CENTER_ROLLED_BACK ->
                 "The center has lost delivered changes, as after a start from old disks. Registry changes stay"
-                        + " pending. Back up the center and restore it.";
+                        + " pending. Restore the center from a backup taken before that start.";
         };
     }
 }

@@ -58,9 +58,9 @@ public final class CellTable {
                 .build());
     }
 
-    /** Replaces the rollback of the region's cell with {@code rollback}, if it is {@code expected}. */
-    void replaceRollback(String region, Rollback expected, Rollback rollback) {
-        if (getCell(region).getRollback() == expected) {
+    /** The first rollback stays until the cell is replaced. */
+    void recordRollback(String region, Rollback rollback) {
+        if (getCell(region).getRollback() == Rollback.ROLLBACK_NONE) {
             putCell(getCell(region).toBuilder().setRollback(rollback).build());
         }
     }

@@ -6,7 +6,6 @@ import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceIdTable;
@@ -77,9 +76,6 @@ final class CenterRecovery {
                         cell -> cell.state().getHeader().getLastCenterSequence()))
                 .toList();
         raiseCounters(states.values());
-        for (String region : states.keySet()) {
-            center.getCells().replaceRollback(region, Rollback.ROLLBACK_CENTER, Rollback.ROLLBACK_NONE);
-        }
         for (Cell cell : cells) {
             mergeIdentity(cell);
             if (cell.isAhead()) {

@@ -16,7 +16,6 @@ import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
@@ -313,7 +312,7 @@ public final class CenterState {
 
     private void recordRollback(RecordRollback record) {
         if (cells.isCurrentCell(record.getCell().getRegion(), record.getCell().getCellId())) {
-            cells.replaceRollback(record.getCell().getRegion(), Rollback.ROLLBACK_NONE, record.getRollback());
+            cells.recordRollback(record.getCell().getRegion(), record.getRollback());
         }
     }
 

@@ -1,9 +1,9 @@
 package io.gridshed.core.device;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntColumnTest {
