@@ -64,7 +64,6 @@ final class Enrollment {
         var enrolled = new RoaringBitmap();
         List<TransferRecord> returning = new ArrayList<>();
         List<String> skippedIds = new ArrayList<>();
-        directory.prefetchRecords(batch.getDevicesList());
         for (DeviceRecord device : batch.getDevicesList()) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {

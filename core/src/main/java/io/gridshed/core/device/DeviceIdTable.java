@@ -107,7 +107,7 @@ public final class DeviceIdTable {
      * Loads the slots of {@code ids} into the processor's cache. Here the cache misses overlap, whereas a series of
      * {@link #addId} calls waits for each in turn.
      */
-    public void prefetchIds(List<String> ids) {
+    void prefetchIds(List<String> ids) {
         int[] hashes = new int[ids.size()];
         for (int position = 0; position < hashes.length; position++) {
             byte[] bytes = ids.get(position).getBytes(UTF_8);

@@ -109,12 +109,6 @@ public final class DeviceTable {
         return writer.get();
     }
 
-    /** Speeds up the lookups of a batch of {@code devices} that is about to be written. */
-    public void prefetchRecords(List<DeviceRecord> devices) {
-        deviceIds.prefetchIds(Lists.transform(devices, DeviceRecord::getDeviceId));
-        homeIds.prefetchIds(Lists.transform(devices, DeviceRecord::getHomeId));
-    }
-
     /** Writes the record's fields. The key generation is only raised. */
     public void setRecord(int deviceIndex, DeviceRecord device) {
         setValue(DeviceField.DEVICE_TYPE, deviceIndex, device.getDeviceType());
