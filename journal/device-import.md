@@ -82,3 +82,17 @@ four messages that were read named the line and value. 10 changed a value on pur
 other four changed the case, normalization or punctuation of a name and were counted as updates, without a warning. Two
 spellings of one feeder would silently leave devices out of an event, so a file with names that differ only in case or
 Unicode form is now refused. The check does not compare against names that are already enrolled.
+
+## Fewer snapshots, and prefetching
+
+15 processes on one 8-core virtual machine, 5M devices, from the command to its exit.
+
+| Build | Total | CPU time of all servers |
+|---|---|---|
+| 8730397 | 64.1 s, 56.5 s | 365 s, 329 s |
+| No snapshot before 256 MiB instead of 64 | 55.9 s | 314 s |
+| Also narrow columns, and a batch's hash slots loaded before its insertions | 62.6 s, 55.7 s | 369 s, 340 s |
+
+Neither gain exceeds the noise, and the prefetch was removed from this path again. The check takes 17-22 s on one thread, with a flat profile: attributes 28%,
+tokenizing 25% and duplicate identifiers 13% of the center's request threads. The rest is bound by the machine's CPU. A real gain needs a check that is split by lines
+across threads and still reports the first defect.

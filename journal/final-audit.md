@@ -88,7 +88,7 @@ did get was right, which is all that P4 states, but the checker's limit is the i
 | Cause | Evidence | State |
 |---|---|---|
 | A curtailed device backed off to 20-25 s like an idle one, and needs up to three exchanges in a row after a restart. | The smallest region's releases were spread over 50 s. | Fixed in eec9cec: 5 s while curtailed. In run 2, 96% of the releases that its online devices still lacked fell within 20 s. `CoapSessionsTest.takesAReleaseSoonAfterAnOutageOfEveryNode` fails without it. |
-| A cell had a leader only 28 to 48 s after power returned, while its devices retried. The checker allows 30 s. | Both devices of run 2 had 46 s of service in their 60 s. | Open |
+| A cell had a leader only 28 to 48 s after power returned, while its devices retried. The checker allows 30 s. | Both devices of run 2 had 46 s of service in their 60 s. | See [the restart of a cell](cell-restart.md) |
 | 4.75M devices open two sessions each at once, and curtailed ones have no priority. | In run 1 the servers' sockets dropped 28M datagrams. Most simulators saturated too, and the lagging ones' devices were released last. | Open |
 
 The guess that the backoff was the whole cause was wrong. Not tried: serving the handshakes of devices with an unconfirmed release first,

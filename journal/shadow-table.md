@@ -102,3 +102,12 @@ The event is four hours long, with 1,441 rounds, in a region of 1.8M devices. It
 later one adds about 450 and releases about 450. The size falls with the region's size and the event's length. The request is a refusal
 with 300 bytes of arguments; the audit log cuts arguments at 2,000 characters. Both were measured on JDK 25 by applying
 synthetic entries to the state machines.
+
+A program typically allows some tens of events a year. At 40, finished events take 0.4 GB per year on a node of the largest region, and 100 requests a day take 40 MB at the center.
+That did not justify moving either to disk. A utility with an event every day needs 3.4 GB per year, and then it would.
+
+## Narrow columns
+
+Most of the 13 columns hold a flag or a small index in four bytes. A page is now a `byte[]`, `char[]` or `int[]`, and widens when a value needs it. A table of 5M devices
+with types, ratings, homes, substations and feeders fell from 74 to 62 bytes of live heap per device. The type test has a price: a scan of four columns rose from 33-52 ms to
+36-79 ms. Fixed widths per field would avoid it, but would limit the number of feeders and the counters.
