@@ -44,6 +44,9 @@ served requests in a row. So a standby now backs off to 60 s, and urgent handsha
 
 The urgent queue replaces a detector that gave all syncs every second turn during a storm. Most of those were heartbeats.
 
+The first version chose one policy by precedence, so a curtailed device that was also catching up, or had one session, backed off to 20 s again.
+An independent review measured releases of up to 23 s in those states. The limit of 5 s now applies on top of any policy.
+
 ## The price
 
 A device replaces a dead node after about 45 s instead of 7 s, once it has noticed, and promotes its standby after 9 s instead of 4 s (8 s after an

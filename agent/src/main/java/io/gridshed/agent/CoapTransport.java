@@ -255,7 +255,12 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             firstTimeoutMillis = Math.max(firstTimeoutMillis, routineMillis);
         }
         int failureCount = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
-        return core.runtime.addJitter(policy.computeTimeoutMillis(firstTimeoutMillis, failureCount));
+        long timeoutMillis = policy.computeTimeoutMillis(firstTimeoutMillis, failureCount);
+        if (links.isPrimary(link) && core.shadow.holdsCurtailment()) {
+            // A curtailed device that is also catching up starts sooner, and keeps this limit.
+            timeoutMillis = Math.min(timeoutMillis, RetryPolicy.CURTAILED.maxTimeoutMillis);
+        }
+        return core.runtime.addJitter(timeoutMillis);
     }
 
     /** One session is enough to pull a command, so a standby's retries are the slowest. */

@@ -31,7 +31,7 @@ enum RetryPolicy {
     /** How many of the first doublings, every second one, are left out. */
     private final int skippedDoublingCount;
 
-    private final int maxTimeoutMillis;
+    final int maxTimeoutMillis;
 
     RetryPolicy(boolean isPrompt, int skippedDoublingCount, int maxTimeoutMillis) {
         this.isPrompt = isPrompt;

@@ -182,9 +182,32 @@ class CoapSessionsTest extends AgentTestBase {
     @ParameterizedTest
     @ValueSource(ints = {90_000, 95_000, 100_000, 105_000})
     void takesAReleaseSoonAfterAnOutageOfEveryNode(int outageMillis) {
-        connectHome();
-        region.setCurtailment();
-        pushFromPrimary();
+        connectAndCurtail();
+        assertReleaseSoonAfterOutage(outageMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"link up", "backlog", "one session"})
+    void takesAReleaseAsSoonInEveryState(String state) {
+        for (int outageMillis = 60_000; outageMillis < 90_000; outageMillis += 5000) {
+            createWorld(
+                    outageMillis,
+                    switch (state) {
+                        case "backlog" -> SETTINGS.withReadingIntervalSeconds(2);
+                        case "one session" -> SETTINGS.withSessionCount(1);
+                        default -> SETTINGS;
+                    });
+            connectAndCurtail();
+            if (state.equals("link up")) {
+                region.getNodes().forEach(node -> node.isUp = false);
+                home.setLinkUp(false);
+                home.setLinkUp(true);
+            }
+            assertReleaseSoonAfterOutage(outageMillis);
+        }
+    }
+
+    private void assertReleaseSoonAfterOutage(int outageMillis) {
         region.getNodes().forEach(node -> node.isUp = false);
         network.runFor(outageMillis);
         assertThat(home.agent.isCurtailing()).isTrue();
