@@ -72,7 +72,7 @@ The test of `demo` adds about 30 s.
 - The center and a region each define the event routes. Their answers differ in meaning: all regions, or one.
 - Regions accept per-type actions and a change of scope in an `EventSpec`, which the center never sends.
 - `ControlPlane` offers writes to callers that only read. A read-only interface would be narrower.
-- A correction of readings goes to a second node when the first is slow. It is applied once, but can be audited twice.
+- A correction of readings goes to a second node when the first is slow. It is applied once, but could be audited twice. Since e69b07d it is audited once.
 - A heartbeat gets no reply while a push is queued, also in the slow queue for offline devices. A device that returns from
   65 to 100 s of silence can thus get a curtailment late. One that holds a curtailment sends its primary no heartbeats.
 - `bench-brokers` subtracts the whole idle CPU from the cost of a reconnect, although devices that are down send no

@@ -101,6 +101,7 @@ deferring the standby's handshake while the primary works, and this schedule on 
 - A result request that met the center's power loss, and then that of every node, returned after 150 s in run 1 and 197 s in run 2.
 - A cell's readings log had a leader up to 91 s after power returned.
 - The long event verified 1.1% below the truth in runs 1 and 2. Events of about 20 s, with one-minute readings in whole watt-hours, were off by -5% to +17%.
+  [Rounding](short-event-bias.md) gives errors of that size, and has since been fixed.
 
 Not tested here: five voters, old, full or corrupt disks, clock steps, MQTT, and a cut longer than a lease. The committed scenario has not
 been run with the runner's own fault injection on one machine.

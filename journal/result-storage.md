@@ -60,4 +60,7 @@ Creating a Zstandard context per block was 7% of the profile; a read now shares 
 for a row's text, hashes and registry lookups, and about 20 µs for its readings, which the controls' two passes decode twice.
 
 The first of those two runs had a 50 s event. Its total was 6.4% above the truth, and its 95% interval (1,300 to 1,466 kWh) missed the true
-1,288 kWh. With 180 s the error was -0.5%. A shed of a few Wh per device is small against a 300 s reading, but we did not rule out a bias.
+1,288 kWh. With 180 s the error was -0.5%. A shed of a few Wh per device is small against a 300 s reading, and [100 seeds later showed](short-event-bias.md#the-50-s-event-is-consistent-with-noise) that noise suffices.
+
+The same scenario with 400,000 devices, three replicas and the simulator on 4 cores loaded its history in 220 s. The disk peaked at 3.9 GB, and held
+0.7 GB after the merges. A node took 1.8 GB of memory. The result took 6.6 s, and was 3.3% low with a standard error of 2.8%.

@@ -23,7 +23,7 @@ is 3.5%, and 1.2% at 200,000, so a small demo cannot be expected to land within 
 Rounding each device once looked harmless. But without profiles every device of a stratum has the same baseline and an integer
 reading, so all of them round in the same direction, by up to 0.5 Wh. That is up to 1% of a 9-minute event at 0.32 kW per device,
 and less for longer events or with profiles. Dithering would remove it, but then two identical homes would be paid differently and
-a row could not be checked by hand. We keep the plain rule.
+a row could not be checked by hand. We kept the plain rule at first, and [later dithered](short-event-bias.md).
 
 At first each stratum's squared rounding error was added to its variance. That treats strata as independent, but at 5M devices equal
 strata of different regions have nearly the same mean and round the same way. The error is not random at all: the verifier knows it
