@@ -81,6 +81,7 @@ export function createLiveEvent(overrides, state = "active") {
     confirmed_count: 200,
     pending_regions: [],
     unreachable_regions: [],
+    age_ms: 0,
     regions: [createRegion("north"), createRegion("south")],
     ...overrides,
   };
