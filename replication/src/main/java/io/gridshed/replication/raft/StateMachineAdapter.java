@@ -36,6 +36,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
     private volatile long startedSnapshotIndex;
+    private volatile boolean hasApplyFailed;
 
     /** Callbacks on threads of Ratis, which may hold its locks. They must not block. */
     interface Listener {
@@ -84,9 +85,17 @@ final class StateMachineAdapter extends BaseStateMachine {
         recordAppliedEntry(snapshots.restoreInto(stateMachine));
     }
 
+    /**
+     * Applies nothing after a failure, and never throws: after an exception during a close, the updater thread of
+     * Ratis 3.3.1 spins forever and the close does not return.
+     */
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        if (hasApplyFailed) {
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException("An entry before index=" + entry.getIndex() + " has failed"));
+        }
         try {
             ByteBuffer data = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
             Envelope envelope = Envelope.decodeEnvelope(data);
@@ -105,15 +114,18 @@ final class StateMachineAdapter extends BaseStateMachine {
             startSnapshotIfDue();
             return CompletableFuture.completedFuture(Message.EMPTY);
         } catch (RuntimeException | Error e) {
+            hasApplyFailed = true;
             listener.onFatalError(e);
-            throw e;
+            return CompletableFuture.failedFuture(e);
         }
     }
 
     /** Ratis calls this for its own entries, such as the one that begins each term. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        recordAppliedEntry(TermIndex.valueOf(term, index));
+        if (!hasApplyFailed) {
+            recordAppliedEntry(TermIndex.valueOf(term, index));
+        }
     }
 
     private void recordAppliedEntry(TermIndex entry) {

@@ -14,6 +14,10 @@ import java.util.concurrent.CompletableFuture;
 final class ListStateMachine implements StateMachine {
     static final String INVALID_ENTRY = "invalid";
 
+    final CompletableFuture<Void> failureStarted = new CompletableFuture<>();
+    /** Applying {@link #INVALID_ENTRY} throws once this is complete. */
+    volatile CompletableFuture<Void> failurePermission = CompletableFuture.completedFuture(null);
+
     private final List<String> values = new ArrayList<>();
     private int restoreCount;
     private int captureCount;
@@ -23,6 +27,8 @@ final class ListStateMachine implements StateMachine {
     public synchronized byte[] applyEntry(long index, byte[] entry) {
         String value = new String(entry, UTF_8).strip();
         if (value.equals(INVALID_ENTRY)) {
+            failureStarted.complete(null);
+            failurePermission.join();
             throw new IllegalStateException("Cannot apply index=" + index);
         }
         values.add(value);

@@ -179,6 +179,22 @@ class RaftLogTest {
     }
 
     @Test
+    void finishesClosingWhenStateMachineThrowsMeanwhile() throws IOException, InterruptedException {
+        var group = TestGroup.startVoters(directory, 1);
+        ListStateMachine stateMachine = group.getStateMachine(0);
+        stateMachine.failurePermission = new CompletableFuture<>();
+        var _ = group.getLog(0).appendEntry(ListStateMachine.INVALID_ENTRY.getBytes(UTF_8));
+        getResult(stateMachine.failureStarted);
+        Thread closingThread = Thread.ofPlatform().daemon().start(group.getLog(0)::close);
+        awaitCondition().until(() -> closingThread.getState() == Thread.State.WAITING);
+
+        stateMachine.failurePermission.complete(null);
+
+        assertThat(closingThread.join(TestGroup.TIMEOUT)).isTrue();
+        group.close();
+    }
+
+    @Test
     void refusesPeerWithForeignCertificate() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
             LogOptions member = group.getOptions(0);
