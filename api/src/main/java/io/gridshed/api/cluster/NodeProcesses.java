@@ -1,7 +1,5 @@
 package io.gridshed.api.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Splitter;
 import io.gridshed.api.config.ClusterDirectory;
 import java.io.IOException;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, finds and stops the server processes of a cluster on this machine. A file under {@code run/} names each
@@ -31,7 +31,8 @@ public final class NodeProcesses {
 
     private final ClusterDirectory directory;
     private final int nodeCount;
-    private final @Nullable ClassArchive classArchive = ClassArchive.findForThisProcess().orElse(null);
+    private final @Nullable ClassArchive classArchive =
+            ClassArchive.findForThisProcess().orElse(null);
     private final AtomicBoolean isClassArchiveRequested = new AtomicBoolean();
     /** Holds each child's standard input open; a garbage-collected {@link Process} would close it. */
     private final Map<String, Process> children = new ConcurrentHashMap<>();
@@ -114,7 +115,8 @@ public final class NodeProcesses {
     void archiveLoadedClasses() throws IOException {
         if (classArchive != null && !isClassArchiveRequested.getAndSet(true)) {
             var _ = classArchive.startCreation(
-                    JAVA_COMMAND, children.keySet().stream().map(this::getClassListFile).toList());
+                    JAVA_COMMAND,
+                    children.keySet().stream().map(this::getClassListFile).toList());
         }
     }
 

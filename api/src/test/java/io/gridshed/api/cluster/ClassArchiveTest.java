@@ -22,12 +22,14 @@ class ClassArchiveTest {
         new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
         Path classList = directory.resolve("node.classes");
         var archive = new ClassArchive(directory, jar.toString());
-        assertThat(runJava(jar, archive.getJavaOptions(classList), "-Xshare:auto")).isZero();
+        assertThat(runJava(jar, archive.getJavaOptions(classList), "-Xshare:auto"))
+                .isZero();
 
         archive.startCreation(JAVA_COMMAND, List.of(classList)).orElseThrow().waitFor();
 
         assertThat(archive.getJavaOptions(classList).getFirst()).startsWith("-XX:SharedArchiveFile=");
-        assertThat(runJava(jar, archive.getJavaOptions(classList), "-Xshare:on")).isZero();
+        assertThat(runJava(jar, archive.getJavaOptions(classList), "-Xshare:on"))
+                .isZero();
         assertThat(archive.startCreation(JAVA_COMMAND, List.of(classList))).isEmpty();
 
         Files.setLastModifiedTime(jar, FileTime.fromMillis(0));

@@ -30,7 +30,8 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
 
     private ClockOffsetAgent() {}
 
-    public static void premain(String offsetFile, Instrumentation instrumentation) throws IOException, ClassNotFoundException {
+    public static void premain(String offsetFile, Instrumentation instrumentation)
+            throws IOException, ClassNotFoundException {
         offsetSegment = mapOffsetFile(Path.of(offsetFile), Arena.global());
         var transformer = new ClockOffsetAgent();
         instrumentation.addTransformer(transformer);
