@@ -86,11 +86,6 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             NodeLink link = links.getLink(index);
             link.clearFailures();
             link.scheduleExchange(nowMillis);
-            if (index > 0 && link.isHealthy()) {
-                // A standby needs only its router mapping back, for which a heartbeat is enough.
-                link.isKeepaliveScheduled = true;
-                link.remainingHeartbeatCount = Math.min(1, core.runtime.settings.heartbeatCount());
-            }
         }
         keepalives.resetInterval(nowMillis);
         roundTrip.clearSamples();
@@ -263,16 +258,15 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         return core.runtime.addJitter(timeoutMillis);
     }
 
-    /** One session is enough to pull a command, so a standby's retries are the slowest. */
+    /** A returning device retries promptly at its standby too, which treats it as offline until it has heard from it. */
     private RetryPolicy selectRetryPolicy(NodeLink link) {
-        boolean isPrimary = links.isPrimary(link);
-        if (isPrimary && isCatchingUp()) {
+        if (isCatchingUp()) {
             return RetryPolicy.CATCHING_UP;
         }
         if (roundTrip.getSmoothedMillis() == 0 || (links.getCount() == 1 && !link.isKeepaliveScheduled)) {
             return RetryPolicy.PROMPT;
         }
-        if (!isPrimary) {
+        if (!links.isPrimary(link)) {
             return RetryPolicy.STANDBY;
         }
         return core.shadow.holdsCurtailment() ? RetryPolicy.CURTAILED : RetryPolicy.ROUTINE;

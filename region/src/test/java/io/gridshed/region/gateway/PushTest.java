@@ -145,7 +145,7 @@ class PushTest {
     @Test
     void postponesKeepalivesBrieflyDuringABurst() {
         var cell = SimulatedCell.connectDevices(2000, Map.of("shard_count", 1));
-        cell.runFor(5000);
+        cell.runFor(30_000);
         cell.log.curtailAllDevices("E1");
         cell.runFor(200);
         long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
@@ -155,6 +155,23 @@ class PushTest {
 
         cell.runFor(600);
         assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount + 250);
+    }
+
+    @Test
+    void answersADeviceThatHasJustReturnedDuringABurst() {
+        var cell = SimulatedCell.connectDevices(2000, Map.of("shard_count", 1));
+        cell.runFor(30_000);
+        TestDevice device = cell.devices.getFirst();
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(1000);
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(200);
+        long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
+
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(1000);
+
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount);
     }
 
     @Test

@@ -81,10 +81,12 @@ public final class GatewayShard implements Worker {
         return (deviceIndex >= 0 && (isUrgent || isReturning(deviceIndex)) ? urgentQueue : requestQueue).getArrivals();
     }
 
+    /** Such a device has short timeouts, and would give up its session if it had to wait for a burst. */
     private boolean isReturning(int deviceIndex) {
-        int silentSeconds =
-                sessions.estimateSecondsSinceContact(core.getLayout().getSlot(deviceIndex), core.getMonotonicMillis());
-        return silentSeconds > core.getSettings().silentSessionS() / 2;
+        return sessions.isReturning(
+                core.getLayout().getSlot(deviceIndex),
+                core.getSettings().silentSessionS() / 2,
+                core.getMonotonicMillis());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.gridshed.region.gateway.shard;
 
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.UploadCredit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class SessionStates {
     private @Nullable DeviceLink[] links = new DeviceLink[0];
     private boolean[] isPrimary = new boolean[0];
+
+    /** Whether the last sync was the first since a boot or an outage, or reported a backlog. */
+    private boolean[] isCatchingUp = new boolean[0];
+
     private char[] roundTripMillis = new char[0];
     private int[] contactTimeSeconds = new int[0];
 
@@ -22,6 +27,8 @@ final class SessionStates {
             links[slot] = link;
         }
         isPrimary[slot] = request.isPrimary();
+        isCatchingUp[slot] = request.roundTripMillis() == 0
+                || request.bufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
         roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
         recordContact(slot, nowMillis);
     }
@@ -64,10 +71,17 @@ final class SessionStates {
         return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
     }
 
-    /** The same for any thread, which may see an older contact than the last. It is 0 before the first contact. */
-    int estimateSecondsSinceContact(int slot, long nowMillis) {
+    /**
+     * Returns whether the device has been silent for over {@code silentSeconds}, or is still catching up. Any thread may
+     * call this, and may see an older sync than the last.
+     */
+    boolean isReturning(int slot, int silentSeconds, long nowMillis) {
+        boolean[] flags = isCatchingUp;
         int[] times = contactTimeSeconds;
-        return slot < times.length && times[slot] != 0 ? (int) (nowMillis / 1000) - times[slot] : 0;
+        if (slot >= flags.length || slot >= times.length) {
+            return false;
+        }
+        return flags[slot] || (times[slot] != 0 && (int) (nowMillis / 1000) - times[slot] > silentSeconds);
     }
 
     private void ensureCapacity(int slot) {
@@ -75,6 +89,7 @@ final class SessionStates {
             int capacity = ShardLayout.computeCapacity(slot);
             links = Arrays.copyOf(links, capacity);
             isPrimary = Arrays.copyOf(isPrimary, capacity);
+            isCatchingUp = Arrays.copyOf(isCatchingUp, capacity);
             roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
             contactTimeSeconds = Arrays.copyOf(contactTimeSeconds, capacity);
             optOutReports = Arrays.copyOf(optOutReports, capacity);
