@@ -22,6 +22,16 @@ which [a better method](peer-comparison.md) has since replaced.
 | Live heap of a region's nodes together, per device, at 15,000 (mostly fixed cost) | 13.0 kB | 9.2 kB |
 | Nodes for 5M devices at 20,000 open files | about 280 | 12, measured |
 
+The reach times of `mqtt-storm.yaml`, before c091634, with the three nodes on three machines and the fleet on two more:
+
+| Measure | MQTT | CoAP |
+|---|---|---|
+| First event, 25,939 devices: p95, p99 | 1.0, 1.4 s | 1.3, 1.7 s |
+| Its cancel | 0.8, 1.2 s | 0.9, 1.2 s |
+| An event while 28,708 devices reconnect within 30 s | 0.7, 1.2 s | 0.8, 1.1 s |
+| Returning devices hold their state, p95 | 1.7 s | 0.9 s |
+| Their 16.5M readings durable | 35 s | 42 s |
+
 ## Decision
 
 CoAP stays the default, and MQTT the fallback. Reach time does not decide it: at this size the link's delay dominates, and MQTT
