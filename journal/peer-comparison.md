@@ -54,6 +54,22 @@ first row repeated at an earlier commit, under a profiler, gave 99 and 1,352 µs
   of Mosquitto's cost allows, and the fixed cost of a step adds about 25 µs at this size (CoAP: 43 µs at 15,000 devices, 18 at
   200,000). A codec of our own could not close that gap, so we did not write one.
 
+## The whole comparison at 9dd3e89
+
+Median (range) of three runs, on another 8-core virtual machine than today's figures:
+
+| Server | Devices | µs per confirmed command | At QoS 0 | µs per reconnect | Added kB per device | Resident kB per device |
+|---|---|---|---|---|---|---|
+| Mosquitto 2.0.11 | 15,000 | 82 (81-82) | 61 (60-66) | 607 (553-613) | 15.0 | 15.7 |
+| HiveMQ CE 2025.5 | 15,000 | 116 (93-117) | 80 (67-82) | 1,208 (1,075-1,375) | 17.2 (13.9-17.6) | 67 |
+| Gridshed, MQTT | 15,000 | 77 (77-81) | | 684 (633-748) | 12.9 (12.3-13.8) | 232 |
+| Gridshed, CoAP | 15,000 | 43 (37-45) | | 168 (70-178) | 3.1 (2.8-3.7) | 220 |
+| Gridshed, CoAP | 200,000 | 18 (14-20) | | 56 (50-61) | 1.3 | 17.4 |
+
+At be5a727, a command at 15,000 devices cost about a quarter more over both transports, and 8% more at 200,000, while Mosquitto's
+median stayed within 4%. That suggests a higher fixed cost per step. We did not run the two commits in turn, and single runs of
+Mosquitto differed by a third on the second machine, so it may also be noise.
+
 ## Mistakes
 
 - The total of `GC.class_histogram` includes filler objects, the gaps that the parallel collector leaves uncompacted: 9 MB on a
