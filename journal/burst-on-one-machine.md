@@ -85,6 +85,40 @@ A second series, on another such machine:
 On an idle machine those steps gain about 0.4 s for a second event, and nothing that we can show for a first event or a cancel.
 The target of 3 s is missed.
 
+## All figures at eec9cec and e422ba8
+
+The storms ran once each, at e422ba8.
+
+`./gridshed bench --set telemetry.history_h=0`, with 1.4M devices selected:
+
+| Three runs at eec9cec | Target | p95 | p99 |
+|---|---|---|---|
+| First event after a start | 3 s, 4 s | **3.4, 3.7, 5.0 s** | **4.4, 4.3, 6.5 s** |
+| Its cancel | 3 s, 4 s | **3.3, 4.4, 3.3 s** | 3.9, **5.1, 4.6 s** |
+| Second event | 3 s, 4 s | **3.2, 3.8**, 3.0 s | **4.2, 4.6**, 3.4 s |
+
+| The same runs | Target | Range |
+|---|---|---|
+| Server CPU per command: first event; cancel; second event | 27 µs, a third of Mosquitto's | **47-55**; 9-22; **27-35 µs** |
+| Server CPU before a step | | 5.1-9.7 cores |
+| Live heap per device and node | 300 bytes | **306-309** |
+| Import | 30 s | 29.5 to **32.4 s** |
+| Simulator: cores; lag, p99 | | 8.0-8.1; 0.8-1.4 s |
+
+`./gridshed bench NAME --set telemetry.history_h=0`, on a second machine of that size:
+
+| Measure | Target | `reconnect-storm` | `storm-burst`: half return in 2 s | `storm-flood`: 1% of devices flood |
+|---|---|---|---|---|
+| Dispatch, worst region: p95, p99 | 4, 6 s | **4.8**, 5.6 s | **6.0, 12.3 s** | **6.5, 7.3 s** |
+| Cancel, worst region | 4, 6 s | 4.0, 4.5 s | **4.4, 7.2 s** | **5.5**, 6.0 s |
+| Returning devices hold their state, p95 | 3 s | 2.7 s | **20 s** | **14 s** |
+| Backlog durable: 99% of devices; all | 45 s | not computed; **48.6 s** | 44 s; **not all within 70 s** | 43 s; **not all within 70 s** |
+| Status, p99: device; event | 50 ms | **184 ms; 308 ms** | **429 ms; 340 ms** | **113 ms; 349 ms** |
+| Live heap per device and node | 300 bytes | 291 | 285 | 287 |
+| Simulator: cores; lag, p99 | | 7.9; 0.3 s | 8.9; 0.4 s | 9.2; 0.8 s |
+
+The two variants have their dispatch and their cancel within one storm. Status crosses a 40 ms round trip to the farthest region.
+
 ## Postponing routine requests
 
 Strict priorities act only within a shard. A shard that waited for its pace, or had finished, still answered keepalives and uploads, and the

@@ -42,7 +42,30 @@ curtailed devices every 5 s and 8M other sessions every 20 s are over 600,000 re
 served requests in a row. So a standby now backs off to 60 s, and urgent handshakes go first. With those, 3M devices on 32 cores had their cancel 33 s (p95) and
 37 s (p99) after power returned. The two changes were not measured apart, nor that size without them.
 
+`racing-faults` at 5M on one machine went from 341 violations to none (be5a727), and its cancel across the power loss from 204 s to 59 s (p95, with the 16 s outage).
+That includes the [faster restart](cell-restart.md), and builds shared the machine during the first run.
+
 The urgent queue replaces a detector that gave all syncs every second turn during a storm. Most of those were heartbeats.
+
+## At 5M devices: commands in the burst storm got slower
+
+`./gridshed bench storm-burst --set telemetry.history_h=0` on an otherwise idle 32-core machine, old and new in turn. Seconds, one value per run.
+
+| Commit | Dispatch, worst region: p95 | p99 | Cancel, worst region: p95 | Returning devices, p95 |
+|---|---|---|---|---|
+| 8730397 | 6.0, 6.1, 12.1 | 7.0, 8.2, 34.4 | 4.5, 4.7, 13.7 | 15.8, 10.3, 44.2 |
+| 29530b8; the host delayed the vCPUs in its first run | 31.7, 12.0, 7.5 | 52.5, 35.0, 26.2 | 21.8, 6.4, 6.5 | never, 8.2, 6.7 |
+| 8730397, on a second machine | 6.6, 7.4, 5.9 | 12.8, 18.9, 6.5 | 5.7, 4.9, 4.1 | 21.1, 18.5, 12.0 |
+| be5a727 | 17.5, 8.0, 7.7 | 34.7, 22.3, 22.3 | 8.2, 5.4, 5.3 | 35.8, 8.3, 6.7 |
+
+**The small machines overstated the gain.** There the old code had collapsed, and on 32 cores it mostly does not. In two runs of three, returning devices
+now hold their state in half the time, but the dispatch is 1-2 s slower and has a tail of one keepalive interval, and the third run is worse throughout.
+
+We read two causes from the code at 29530b8, and removed both in be5a727 with no clear gain. A returning device sent its standby one heartbeat, and
+a standby that missed it treated the device as offline. And a device that was waiting for upload credit had routine priority with short timeouts.
+A third is left: a returning device gives up a session after four timeouts, within 4 s, and a standby's new handshake is then routine.
+
+## Other corrections
 
 The first version chose one policy by precedence, so a curtailed device that was also catching up, or had one session, backed off to 20 s again.
 An independent review measured releases of up to 23 s in those states. The limit of 5 s now applies on top of any policy.

@@ -4,7 +4,7 @@
 
 On one 32-core machine, 5M devices took 5.9 s (p95) to reach, and the simulator's own lag was as large as that. Those runs could
 not say what the servers do on machines of their own, where the target is 2 s. Runs on several machines had stopped at 100,000
-devices. [docs/performance.md](../docs/performance.md) has the final figures; this page has how they came about.
+devices. [The last section](#figures-at-e422ba8) has the final figures; the others have how they came about.
 
 ## The machines, and their roofline
 
@@ -128,3 +128,53 @@ its history, and there was no time to repeat the run. Shards are equal samples, 
 - Reach time compares the operator's clock with each shard's. They differed by up to 50 ms on machines started for the run, and by up to 215 ms after
   100 minutes.
 - The simulator's readings compress better than real ones, which favors the backlog's time.
+
+## Figures at e422ba8
+
+One run each, at that commit unless stated, with 0 violations. **Bold figures miss their target.** They precede the changes of
+[retry-collapse.md](retry-collapse.md) and [cell-restart.md](cell-restart.md), and were not repeated for want of machines.
+[docs/performance.md](../docs/performance.md#one-node-per-machine) has the commands.
+
+AMD EPYC virtual machines with 4 GB per core, whose speeds differ by up to a factor of 2. The MTU is 1,500 bytes, and the center's
+round trips to the regions are 10-40 ms. A machine's network carries about 130,000 round trips a second and takes 1-2 of its
+cores. 5M devices had 3 center nodes, 21 region nodes (6 with 8 cores, 15 with 4) and 17-18 fleet machines, whose clocks differed by
+up to 50 ms (215 ms in the idle run). The scenarios set `cluster.settings.gateway.max_pushes_per_s: 100000`.
+
+| 5M devices, 1.4M selected | Target | Measured |
+|---|---|---|
+| First event after a start: p95, p99 | 2, 3 s | 1.94, 2.36 s; worst region's p95 2.19 s |
+| Its cancel | 2, 3 s | 1.69, 2.08 s |
+| Second event | 2, 3 s | 1.73, 2.15 s |
+| Event after 30 idle minutes; its cancel (afb9ebd) | 2, 3 s | 1.92, 2.33 s; 1.65, 2.57 s |
+| `reconnect-storm`, worst region: dispatch; cancel | 4, 6 s | 2.85, 3.25 s; 2.04, 2.40 s |
+| Its returning devices hold their state, p95 | 3 s | 1.27 s |
+| Its backlog of 518M readings is durable | 45 s | 38.1 s |
+| One storm with disks limited to 20 MiB/s: dispatch; returning devices; backlog | as above | 2.42, 2.99 s; 1.37 s; 40.4 s |
+| `storm-burst` with those disks (0b39fff) | as above | **9.5, 11.2 s; 8.2 s; 76.5 s** |
+| Status during the storm, p99: device; event | 50 ms | **90 ms; 264 ms** |
+| A whole cell after power returns: first command; 95% of its curtailed devices (d087fa9) | 15 s; 45 s | 14.7 s; **51 s** |
+| The same, 130 s after a storm (0b39fff) | 15 s; 45 s | **18.5 s; 48.5 s** |
+| Import | 30 s | **48-53 s** |
+| `cancel-race` (22bf857), `split-leadership` (44f9bda) | 0 violations | 0 and 0 |
+| `long-hold` (87845d2): minutes within 2%; verified error | 95%; 1.5% | 21 of 22; -0.02% |
+
+In the storms, the leader was paused at the instant of the request and lost power 5-20 s later. Simulated readings compress
+better than a real meter's, which favors the backlog. `long-hold` lost one of its 8 fleet machines near the end, so its figures are
+from the other seven; its missed minute followed an amendment that lowered the target.
+
+| Devices | Server machines, cores | Cores in use: idle, event | Resident memory | p95: first event, cancel, second event | Simulator: cores; worst shard's lag, p99 |
+|---|---|---|---|---|---|
+| 0.5M | 15, 30 | 2.5, 7.9 | 14 GiB | 1.36, 1.19, 1.34 s | 1.0; 88 ms |
+| 1M | 15, 54 | 2.6, 9.3 | 22 GiB | 1.36, 1.22, 1.28 s, with a clock skew of 0.1 s in their favor | 1.8; 128 ms |
+| 5M | 24, 132 | 9.6, 30 (23 of the nodes) | 62 GiB (23 of the nodes) | As above | 10.5; 301 ms |
+| 20M, 5M per region | 79, 400 | 46, 106 | 324 GiB | **4.20, 2.99, 3.91 s** | 44; 3,703 ms |
+
+At 20M, a leader sends each round's 2.6 MB entry to 18 nodes, which delays the first command by over a second. That run also had
+less than proportional hardware, and five of its 49 fleet machines lagged by seconds.
+
+| Machine at 5M | Process cores: idle, event | Whole machine in the event | Resident memory |
+|---|---|---|---|
+| Center | 0.1, 0.1 | 0.2 | 3.3-3.6 GB |
+| Region, 8 cores | 0.6-0.9, 1.6-2.1 | 3.1-3.8 | 3.0-3.6 GB |
+| Region, 4 cores | 0.2-0.6, 1.0-1.6 | 2.1-2.9 | 1.9-4.5 GB |
+| Fleet | 0.4-0.6, 1.0-1.6 | 2.0-2.9 | 2.4-4.0 GB |
