@@ -19,9 +19,6 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** After this many, the link closes its session and tries another node. */
     private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
 
-    /** The same for the session of a returning device, whose timeouts are shorter than the overload of a storm. */
-    private static final int MAX_CATCHING_UP_ATTEMPT_COUNT = 7;
-
     /** Nodes answer requests last during a burst of commands, and early retransmissions would prolong the burst. */
     private static final int ROUTINE_TIMEOUT_MILLIS = 3_000;
 
@@ -89,7 +86,6 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             NodeLink link = links.getLink(index);
             link.clearFailures();
             link.scheduleExchange(nowMillis);
-            link.isResuming = true;
         }
         keepalives.resetInterval(nowMillis);
         roundTrip.clearSamples();
@@ -264,7 +260,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     /** A returning device retries promptly at its standby too, which treats it as offline until it has heard from it. */
     private RetryPolicy selectRetryPolicy(NodeLink link) {
-        if (isCatchingUp() || link.isResuming) {
+        if (isCatchingUp()) {
             return RetryPolicy.CATCHING_UP;
         }
         if (roundTrip.getSmoothedMillis() == 0 || (links.getCount() == 1 && !link.isKeepaliveScheduled)) {
@@ -284,12 +280,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     private void recordFailure(NodeLink link, long nowMillis) {
         link.failedAttemptCount++;
         promoteStandbyIfDue(nowMillis);
-        boolean keepsSession = links.getCount() > 1
-                && link.session != null
-                && link.session.isEstablished()
-                && selectRetryPolicy(link) == RetryPolicy.CATCHING_UP;
-        if (link.failedAttemptCount >= (keepsSession ? MAX_CATCHING_UP_ATTEMPT_COUNT : MAX_FAILED_ATTEMPT_COUNT)) {
-            link.isResuming = false;
+        if (link.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
             isRedirected = false;
             links.replaceFailedNode(link, nowMillis);
         }
@@ -377,7 +368,6 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
         roundTrip.addSample(nowMillis - sentMillis);
         link.clearFailures();
-        link.isResuming = false;
         int probeDelayMillis = link.probeDelayMillis;
         link.scheduleExchange(
                 probeDelayMillis > 0

@@ -22,9 +22,6 @@ final class NodeLink extends Exchange {
     /** The keepalives that may still be heartbeats before one must be answered. */
     int remainingHeartbeatCount;
 
-    /** Whether the device's link has come up and this node has not answered since. */
-    boolean isResuming;
-
     /** Whether an upload took the place of the last keepalive. */
     boolean wasKeepaliveSkipped;
 
