@@ -65,6 +65,17 @@ We read two causes from the code at 29530b8, and removed both in be5a727 with no
 a standby that missed it treated the device as offline. And a device that was waiting for upload credit had routine priority with short timeouts.
 A third is left: a returning device gives up a session after four timeouts, within 4 s, and a standby's new handshake is then routine.
 
+980043c let it keep an established session for seven timeouts, and retry promptly at each node until that node had answered. We ran it in turn with
+be5a727 on the storm over 30 s with a throttled disk ([method](../docs/performance.md#storms)), and not on the burst for which it was meant:
+
+| Commit | Dispatch, worst region: p95 | p99 | Cancel, worst region: p95 | Returning devices, p95 | Backlog |
+|---|---|---|---|---|---|
+| be5a727 | 7.7, 6.6, 6.1 | 8.4, 7.3, 6.5 | 5.7, 6.5, 5.2 | 6.4, 6.1, 4.8 | 56, 68, 53 |
+| 980043c | 11.2, 5.2, 6.1 | 14.3, 5.6, 6.5 | 13.2, 4.6, 5.4 | 25.9, 3.5, 4.7 | over 70, 50, 50 |
+
+One pair was worse, one better and one equal, so it was reverted. The one unthrottled run of this storm at e422ba8 had a dispatch of 4.8 s, on another
+machine. We cannot say how much of the difference is the disk, and how much the changes on this page. They stay, because P4 outranks the reach time in a storm.
+
 ## Other corrections
 
 The first version chose one policy by precedence, so a curtailed device that was also catching up, or had one session, backed off to 20 s again.
