@@ -44,6 +44,7 @@ final class DeviceFileParser {
     private final GroupColumn program;
     private final Column comfortMin;
     private final Column comfortMax;
+    private final MeteringColumns metering;
 
     enum Change {
         NEW,
@@ -101,6 +102,7 @@ final class DeviceFileParser {
         program = new GroupColumn(reader.getColumn("program"));
         comfortMin = reader.getColumn("comfort_min");
         comfortMax = reader.getColumn("comfort_max");
+        metering = new MeteringColumns(reader);
     }
 
     /** Parses the reader's current row. A column that the file lacks keeps the value of an enrolled device. */
@@ -164,6 +166,7 @@ final class DeviceFileParser {
             throw reader.createError("comfort_max=%s must be above comfort_min=%s"
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
+        metering.parseInto(device);
         return device.build();
     }
 

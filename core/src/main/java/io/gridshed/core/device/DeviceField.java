@@ -21,5 +21,11 @@ public enum DeviceField {
     IS_OPTED_OUT_LOCALLY,
     SEASON_EVENT_COUNT,
     /** Unsigned seconds since the Unix epoch, or 0. */
-    LAST_RELEASE_SECONDS
+    LAST_RELEASE_SECONDS,
+    /** The ordinal of the metering kind. */
+    METERING_KIND,
+    REFRESH_SECONDS,
+    /** This and the next hold the magnitude of a bound of the {@link MeterRange}, or 0 for its default. */
+    METER_EXPORT_LIMIT_WATTS,
+    METER_IMPORT_LIMIT_WATTS
 }

@@ -2,6 +2,7 @@ package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -47,6 +48,13 @@ public interface DeviceRegistry {
     DeviceType getDeviceType(int deviceIndex);
 
     int getRatedWatts(int deviceIndex);
+
+    MeteringKind getMeteringKind(int deviceIndex);
+
+    /** Returns the age that the device's reported power may reach, or 0 if it is current in every sync. */
+    int getRefreshSeconds(int deviceIndex);
+
+    MeterRange getMeterRange(int deviceIndex);
 
     String getHomeId(int deviceIndex);
 

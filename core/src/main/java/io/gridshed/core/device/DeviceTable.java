@@ -113,6 +113,10 @@ public final class DeviceTable {
     public void setRecord(int deviceIndex, DeviceRecord device) {
         setValue(DeviceField.DEVICE_TYPE, deviceIndex, device.getDeviceType());
         setValue(DeviceField.RATED_WATTS, deviceIndex, device.getRatedWatts());
+        setValue(DeviceField.METERING_KIND, deviceIndex, device.getMeteringKind());
+        setValue(DeviceField.REFRESH_SECONDS, deviceIndex, device.getRefreshSeconds());
+        setValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex, device.getMeterExportLimitWatts());
+        setValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex, device.getMeterImportLimitWatts());
         setName(DeviceField.HOME, deviceIndex, device.getHomeId());
         setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
         setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());

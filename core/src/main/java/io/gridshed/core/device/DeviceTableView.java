@@ -4,6 +4,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -90,6 +91,25 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public MeteringKind getMeteringKind(int deviceIndex) {
+        return MeteringKind.ALL.get(getValue(DeviceField.METERING_KIND, deviceIndex));
+    }
+
+    @Override
+    public int getRefreshSeconds(int deviceIndex) {
+        return getValue(DeviceField.REFRESH_SECONDS, deviceIndex);
+    }
+
+    @Override
+    public MeterRange getMeterRange(int deviceIndex) {
+        return MeterRange.resolveRange(
+                getDeviceType(deviceIndex),
+                getRatedWatts(deviceIndex),
+                getValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex),
+                getValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex));
+    }
+
+    @Override
     public String getHomeId(int deviceIndex) {
         return table.get().getName(DeviceField.HOME, deviceIndex);
     }
@@ -148,6 +168,10 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setComfortMinimumTenths(comfortLimit.minimumTenths())
                 .setComfortMaximumTenths(comfortLimit.maximumTenths())
                 .setKeyGeneration(getKeyGeneration(deviceIndex))
+                .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))
+                .setRefreshSeconds(getRefreshSeconds(deviceIndex))
+                .setMeterExportLimitWatts(getValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex))
+                .setMeterImportLimitWatts(getValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex))
                 .build();
     }
 

@@ -4,6 +4,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 
 /** The devices' latest power reports, judged at {@code nowMillis}. */
 record DeviceReports(DeviceRegistry registry, DeviceObservations observations, long nowMillis, long timeoutMillis) {
@@ -13,8 +14,41 @@ record DeviceReports(DeviceRegistry registry, DeviceObservations observations, l
                 && nowMillis - PowerMeasurement.getTimeMillis(measurement) <= timeoutMillis;
     }
 
+    /**
+     * Returns the device's newest measurement, with its power clamped to the enrolled range. Both arms are clamped
+     * alike: discarding such reports would depend on treatment, because a curtailed faulty meter reads a valid 0.
+     *
+     * @return {@link PowerMeasurement#UNKNOWN} if the device has no meter, or reported no power within the timeout plus
+     *     its refresh interval
+     */
+    long getMeasurement(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        if (!isUsable(deviceIndex, measurement)) {
+            return PowerMeasurement.UNKNOWN;
+        }
+        int powerWatts = registry.getMeterRange(deviceIndex).clampWatts(PowerMeasurement.getPowerWatts(measurement));
+        return PowerMeasurement.replacePower(measurement, powerWatts);
+    }
+
+    /** Returns whether {@link #getMeasurement} is known. */
     boolean isReporting(int deviceIndex) {
-        return isRecent(observations.getMeasurement(deviceIndex));
+        return isUsable(deviceIndex, observations.getMeasurement(deviceIndex));
+    }
+
+    /**
+     * Returns whether the device's readings show no meter fault. Ask only before the device is randomized: a later
+     * answer may depend on its treatment.
+     */
+    boolean isQualified(int deviceIndex) {
+        return !observations.isDisqualified(deviceIndex);
+    }
+
+    private boolean isUsable(int deviceIndex, long measurement) {
+        if (measurement == PowerMeasurement.UNKNOWN || registry.getMeteringKind(deviceIndex) == MeteringKind.NONE) {
+            return false;
+        }
+        long overdueMillis = nowMillis - PowerMeasurement.getTimeMillis(measurement) - timeoutMillis;
+        return overdueMillis <= 0 || overdueMillis <= 1000L * registry.getRefreshSeconds(deviceIndex);
     }
 
     /**

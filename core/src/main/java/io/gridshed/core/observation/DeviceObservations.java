@@ -2,6 +2,7 @@ package io.gridshed.core.observation;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -30,6 +31,18 @@ public final class DeviceObservations {
     private static final int FIELD_COUNT = 4;
 
     private final AtomicReferenceArray<AtomicLongArray> pages = new AtomicReferenceArray<>(PAGE_COUNT);
+
+    private volatile BitSet disqualifiedDevices = new BitSet();
+
+    /** Returns whether the device's recent readings show a faulty meter. */
+    public boolean isDisqualified(int deviceIndex) {
+        return disqualifiedDevices.get(deviceIndex);
+    }
+
+    /** Replaces the devices with a faulty meter. The caller must not modify {@code deviceIndexes} afterwards. */
+    public void setDisqualifiedDevices(BitSet deviceIndexes) {
+        disqualifiedDevices = deviceIndexes;
+    }
 
     /** Returns when any node last received an authenticated message from the device, or {@link #NONE}. */
     public long getLastHeardMillis(int deviceIndex) {

@@ -30,9 +30,14 @@ public final class PowerMeasurement {
                 "timeMillis=%s is outside [0, %s]",
                 timeMillis,
                 MAX_TIME_MILLIS);
-        // The bias keeps the power field above zero, so that no measurement equals UNKNOWN.
-        long biasedWatts = Math.clamp(powerWatts, -MAX_POWER_WATTS, MAX_POWER_WATTS) + MAX_POWER_WATTS + 1L;
-        return (timeMillis / TIME_RESOLUTION_MILLIS) << TIME_SHIFT | (isCurtailed ? CURTAILED_BIT : 0) | biasedWatts;
+        return (timeMillis / TIME_RESOLUTION_MILLIS) << TIME_SHIFT
+                | (isCurtailed ? CURTAILED_BIT : 0)
+                | encodePower(powerWatts);
+    }
+
+    /** Returns {@code measurement} with {@code powerWatts} as its power. */
+    public static long replacePower(long measurement, int powerWatts) {
+        return (requireKnown(measurement) & -CURTAILED_BIT) | encodePower(powerWatts);
     }
 
     /** Returns the region time at which the measurement was received. */
@@ -47,6 +52,11 @@ public final class PowerMeasurement {
     /** Returns whether the device reported that a curtailment was in force. */
     public static boolean isCurtailed(long measurement) {
         return (requireKnown(measurement) & CURTAILED_BIT) != 0;
+    }
+
+    /** The bias keeps the power field above zero, so that no measurement equals {@link #UNKNOWN}. */
+    private static long encodePower(int powerWatts) {
+        return Math.clamp(powerWatts, -MAX_POWER_WATTS, MAX_POWER_WATTS) + MAX_POWER_WATTS + 1L;
     }
 
     private static long requireKnown(long measurement) {

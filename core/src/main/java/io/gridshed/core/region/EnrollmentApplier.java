@@ -227,6 +227,12 @@ final class EnrollmentApplier {
 
     /** Returns the fields on which a curtailment or its eligibility depends. */
     private static DeviceRecord getCommandFields(DeviceRecord record) {
-        return record.toBuilder().clearRatedWatts().clearKeyGeneration().build();
+        return record.toBuilder()
+                .clearRatedWatts()
+                .clearKeyGeneration()
+                .clearRefreshSeconds()
+                .clearMeterExportLimitWatts()
+                .clearMeterImportLimitWatts()
+                .build();
     }
 }

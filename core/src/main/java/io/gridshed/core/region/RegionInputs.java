@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -18,6 +19,7 @@ import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.Limits;
+import io.gridshed.protocol.message.MeteringKind;
 import java.time.Duration;
 
 /**
@@ -31,12 +33,19 @@ public final class RegionInputs {
     /** The longest window, ramp, duration limit or rest time. */
     public static final Duration MAX_DURATION = Duration.ofDays(366);
 
+    /** A power report that is older is of no use as feedback. */
+    public static final int MAX_REFRESH_SECONDS = 900;
+
     private RegionInputs() {}
 
     public static void checkDeviceRecord(DeviceRecord device) {
         checkId("device_id", device.getDeviceId());
         checkDeviceType(device.getDeviceType());
         checkRange("rated_watts", device.getRatedWatts(), 0, Integer.MAX_VALUE);
+        checkRange("metering_kind", device.getMeteringKind(), 0, MeteringKind.ALL.size() - 1);
+        checkRange("refresh_seconds", device.getRefreshSeconds(), 0, MAX_REFRESH_SECONDS);
+        checkRange("meter_export_limit_watts", device.getMeterExportLimitWatts(), 0, MeterRange.MAX_WATTS);
+        checkRange("meter_import_limit_watts", device.getMeterImportLimitWatts(), 0, MeterRange.MAX_WATTS);
         Limits.checkIdentifier("home_id", device.getHomeId());
         Limits.checkIdentifier("substation", device.getSubstation());
         Limits.checkIdentifier("feeder", device.getFeeder());

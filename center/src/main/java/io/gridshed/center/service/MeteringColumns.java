@@ -1,0 +1,83 @@
+package io.gridshed.center.service;
+
+import com.google.common.collect.Lists;
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.region.RegionInputs;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
+
+/** The optional columns of a device file that describe the meter. An empty value selects the default. */
+final class MeteringColumns {
+    private final Column metering;
+    private final Column refreshSeconds;
+    private final Column minimumKw;
+    private final Column maximumKw;
+
+    MeteringColumns(CsvReader reader) {
+        metering = reader.getColumn("metering");
+        refreshSeconds = reader.getColumn("refresh_s");
+        minimumKw = reader.getColumn("meter_min_kw");
+        maximumKw = reader.getColumn("meter_max_kw");
+    }
+
+    /** Sets the fields whose columns the file has. {@code device} must have its type. */
+    void parseInto(DeviceRecord.Builder device) {
+        if (metering.isPresent()) {
+            device.setMeteringKind(parseKind().ordinal());
+        }
+        if (refreshSeconds.isPresent()) {
+            device.setRefreshSeconds(refreshSeconds.isEmpty() ? 0 : parseRefreshSeconds());
+        }
+        if (minimumKw.isPresent()) {
+            device.setMeterExportLimitWatts(
+                    minimumKw.isEmpty() ? 0 : parseExportLimitWatts(DeviceType.ALL.get(device.getDeviceType())));
+        }
+        if (maximumKw.isPresent()) {
+            device.setMeterImportLimitWatts(maximumKw.isEmpty() ? 0 : parseImportLimitWatts());
+        }
+    }
+
+    private MeteringKind parseKind() {
+        if (metering.isEmpty()) {
+            return MeteringKind.METERED;
+        }
+        for (MeteringKind kind : MeteringKind.ALL) {
+            if (kind.getExternalName().equalsIgnoreCase(metering.getText())) {
+                return kind;
+            }
+        }
+        throw metering.createError("is not one of " + Lists.transform(MeteringKind.ALL, MeteringKind::getExternalName));
+    }
+
+    private int parseRefreshSeconds() {
+        double seconds = refreshSeconds.getDouble();
+        if (seconds < 0 || seconds > RegionInputs.MAX_REFRESH_SECONDS) {
+            throw refreshSeconds.createError("must be from 0 to " + RegionInputs.MAX_REFRESH_SECONDS
+                    + " seconds; enroll a slower device with metering=none");
+        }
+        return (int) Math.ceil(seconds);
+    }
+
+    private int parseExportLimitWatts(DeviceType type) {
+        long watts = Math.round(minimumKw.getDouble() * -1000);
+        if (watts < 0 || watts > MeterRange.MAX_WATTS) {
+            throw minimumKw.createError(
+                    "must be from " + MeterRange.MAX_WATTS / -1000 + " to 0 kW; export is negative");
+        }
+        if (watts == 0 && type == DeviceType.BATTERY) {
+            throw minimumKw.createError("must be below 0 for a battery, whose discharge is negative");
+        }
+        return (int) watts;
+    }
+
+    private int parseImportLimitWatts() {
+        long watts = Math.round(maximumKw.getDouble() * 1000);
+        if (watts <= 0 || watts > MeterRange.MAX_WATTS) {
+            throw maximumKw.createError("must be above 0 and at most " + MeterRange.MAX_WATTS / 1000 + " kW");
+        }
+        return (int) watts;
+    }
+}
