@@ -3,6 +3,7 @@ package io.gridshed.simulator.appliance;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * changes on its own grid of steps, so no result depends on when or how often it is advanced. Power is consumption, and
  * is negative while a battery discharges. Energy is power times wall time, counted from a random value within 0.5 Wh of
  * zero at the model's origin.
+ *
+ * <p>An {@link Actuator} may delay its response to commands, and a {@link Meter} may report other values than the truth.
+ * History and the getters named "reported" give the meter's values, and all others the truth.
  */
-public abstract class Appliance {
+public abstract class Appliance implements Cloneable {
     /** What every model needs to construct one device. Constructors draw from {@code random} in a fixed order. */
     record Identity(ApplianceClock clock, BehaviorSettings behavior, DeviceType type, RandomGenerator random) {}
 
@@ -41,6 +45,12 @@ public abstract class Appliance {
     private boolean isOverridden;
     private boolean hasViolatedComfort;
 
+    /** Null if commands take effect at once. */
+    private @Nullable Actuator actuator;
+
+    /** Null if the reported values are the true ones. */
+    private @Nullable Meter meter;
+
     Appliance(Identity identity) {
         clock = identity.clock();
         behavior = identity.behavior();
@@ -58,6 +68,7 @@ public abstract class Appliance {
     /** Advances to {@code targetMillis}. A time that is not after the present one changes nothing. */
     public final void advanceTo(long targetMillis) {
         while (stepEndMillis <= targetMillis) {
+            applyDueCommand(stepEndMillis - 1);
             accumulateEnergy(stepEndMillis);
             int stepMillis = clock.getStepMillis();
             finishStep(baselinePowerWatts - stepShedWattMillis / stepMillis, baselinePowerWatts);
@@ -66,35 +77,61 @@ public abstract class Appliance {
             stepEndMillis += stepMillis;
             stepIndex++;
             if (getActiveAction() != null) {
-                isOverridden = drawOverride(stepIndex, curtailedStepCount);
+                isOverridden = !isReleasePending() && drawOverride(stepIndex, curtailedStepCount);
                 curtailedStepCount++;
             }
             startStep();
         }
-        if (targetMillis > timeMillis) {
-            accumulateEnergy(targetMillis);
+        applyDueCommand(targetMillis);
+        accumulateEnergy(targetMillis);
+    }
+
+    /** Returns an independent appliance in the same state, with the same pending command and the same future draws. */
+    public Appliance copyState() {
+        try {
+            var copy = (Appliance) clone();
+            copy.actuator = actuator == null ? null : actuator.copyState();
+            copy.meter = meter == null ? null : meter.copyState(copy);
+            return copy;
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
         }
     }
 
-    /** Starts a curtailment at the present time, or changes the parameters of the running one. */
+    /** Commands a curtailment at the present time, or other parameters for the running one. */
     public final void startCurtailment(Action.Curtailment curtailment, ComfortLimit limit) {
-        if (action == null) {
-            curtailedStepCount = 0;
-        }
-        action = curtailment;
-        comfortLimit = limit;
-        powerWatts = (float) decidePowerWatts(baselinePowerWatts);
+        submitCommand(curtailment, limit);
     }
 
-    /** Returns to the appliance's own schedule at the present time, and clears an override. */
+    /** Commands the return to the appliance's own schedule at the present time, and clears an override. */
     public final void endCurtailment() {
-        action = null;
-        isOverridden = false;
-        powerWatts = (float) decidePowerWatts(baselinePowerWatts);
+        if (isOverridden) {
+            // The resident has already restored the schedule, so no release delay applies.
+            applyCommand(null, comfortLimit);
+        }
+        submitCommand(null, comfortLimit);
     }
 
     public final double getPowerWatts() {
-        return powerWatts;
+        return getPowerWattsAt(timeMillis);
+    }
+
+    /** Returns false if the device reports no power and no readings. */
+    public final boolean hasMeter() {
+        return meter == null || meter.getKind() != MeteringKind.NONE;
+    }
+
+    /** Returns whether the meter has, or will have, a fault that yields values outside its enrolled range. */
+    public final boolean canReportImpossibleValues() {
+        return meter != null && meter.canReportImpossibleValues();
+    }
+
+    public final double getReportedWatts() {
+        return meter == null ? getPowerWatts() : meter.getPowerWatts(timeMillis);
+    }
+
+    public final double getReportedWattHours() {
+        return meter == null ? getEnergyWattHours() : meter.getEnergyWattHours();
     }
 
     public final double getBaselinePowerWatts() {
@@ -136,12 +173,13 @@ public abstract class Appliance {
     }
 
     /**
-     * Returns the energy of an interval before the origin, in constant time and without changing any state. History
+     * Returns the reading of an interval before the origin, in constant time and without changing any state. History
      * has the model's daily shape, but is not continuous with the state at the origin.
      */
     public final int getHistoryWattHours(long startMillis, int intervalSeconds) {
-        double hour = clock.getMiddleHour(startMillis, intervalSeconds);
-        return (int) Math.round(getHistoryPowerWatts(hour) * intervalSeconds / 3600);
+        double trueWatts = getHistoryPowerWatts(clock.getMiddleHour(startMillis, intervalSeconds));
+        double watts = meter == null ? trueWatts : meter.getHistoryWatts(startMillis, intervalSeconds, trueWatts);
+        return (int) Math.round(watts * intervalSeconds / 3600);
     }
 
     /** Stores {@link #getHistoryWattHours} of {@code count} consecutive intervals in {@code wattHours}. */
@@ -170,7 +208,45 @@ public abstract class Appliance {
 
     final void startStep() {
         baselinePowerWatts = (float) decideBaselinePowerWatts();
-        powerWatts = (float) decidePowerWatts(baselinePowerWatts);
+        updatePower();
+    }
+
+    /** Returns a lower bound of the true power. */
+    double getMinimumWatts() {
+        return type == DeviceType.BATTERY ? -getRatedWatts() : 0;
+    }
+
+    /** Returns an upper bound of the true power. */
+    double getMaximumWatts() {
+        return getRatedWatts();
+    }
+
+    /** Returns the share of time for which the appliance runs at {@code watts}, negated while it discharges. */
+    double toRunningFraction(double watts) {
+        return Math.signum(watts);
+    }
+
+    final void setActuator(Actuator actuator) {
+        this.actuator = actuator;
+        actuator.recordPower(Long.MIN_VALUE, powerWatts);
+    }
+
+    final void setMeter(Meter meter) {
+        this.meter = meter;
+    }
+
+    final boolean hasExactMeter() {
+        return meter == null;
+    }
+
+    /** Returns the true power at a time up to which no step ends and no command takes effect. */
+    final double getPowerWattsAt(long atMillis) {
+        return actuator == null ? powerWatts : powerWatts + actuator.getRampOffsetWatts(atMillis);
+    }
+
+    /** Returns the appliance time that a change of power takes after a command. */
+    final double getRampHours() {
+        return actuator == null ? 0 : actuator.getRampMillis() * clock.timeFactor() / ApplianceClock.MILLIS_PER_HOUR;
     }
 
     /** Returns the curtailment that the appliance obeys, or null. */
@@ -206,11 +282,61 @@ public abstract class Appliance {
         return limitTenths == 0 ? builtInLimit : limitTenths / 10.0;
     }
 
+    private void submitCommand(Action.@Nullable Curtailment curtailment, ComfortLimit limit) {
+        if (actuator == null) {
+            applyCommand(curtailment, limit);
+        } else {
+            actuator.submitCommand(timeMillis, curtailment, limit);
+            applyDueCommand(timeMillis);
+        }
+    }
+
+    /** Advances to the pending command and applies it, if it is due by {@code untilMillis} in the present step. */
+    private void applyDueCommand(long untilMillis) {
+        if (actuator != null && actuator.getDueMillis() <= untilMillis) {
+            accumulateEnergy(actuator.getDueMillis());
+            double previousWatts = getPowerWatts();
+            applyCommand(actuator.getAction(), actuator.getComfortLimit());
+            actuator.completeCommand(timeMillis, previousWatts - powerWatts);
+        }
+    }
+
+    private void applyCommand(Action.@Nullable Curtailment curtailment, ComfortLimit limit) {
+        if (action == null) {
+            curtailedStepCount = 0;
+        }
+        action = curtailment;
+        comfortLimit = limit;
+        isOverridden &= curtailment != null;
+        updatePower();
+    }
+
+    private boolean isReleasePending() {
+        return actuator != null && actuator.getAction() == null;
+    }
+
+    private void updatePower() {
+        powerWatts = (float) decidePowerWatts(baselinePowerWatts);
+        if (actuator != null) {
+            actuator.recordPower(timeMillis, powerWatts);
+        }
+    }
+
     private void accumulateEnergy(long untilMillis) {
+        if (untilMillis <= timeMillis) {
+            return;
+        }
+        if (actuator != null && actuator.getRampEndMillis() < untilMillis) {
+            accumulateEnergy(actuator.getRampEndMillis());
+        }
         double elapsedMillis = (double) (untilMillis - timeMillis);
-        energyWattMillis += powerWatts * elapsedMillis;
+        double rampWattMillis = ((getPowerWatts() + getPowerWattsAt(untilMillis)) / 2 - powerWatts) * elapsedMillis;
+        if (meter != null) {
+            meter.countPeriod(timeMillis, untilMillis, powerWatts + rampWattMillis / elapsedMillis);
+        }
+        energyWattMillis += powerWatts * elapsedMillis + rampWattMillis;
         baselineEnergyWattMillis += baselinePowerWatts * elapsedMillis;
-        stepShedWattMillis += (float) ((baselinePowerWatts - powerWatts) * elapsedMillis);
+        stepShedWattMillis += (float) ((baselinePowerWatts - powerWatts) * elapsedMillis - rampWattMillis);
         timeMillis = untilMillis;
     }
 

@@ -20,4 +20,9 @@ record ApplianceClock(long originMillis, double timeFactor, double startHour) {
     double getMiddleHour(long startMillis, int intervalSeconds) {
         return getHour(startMillis + intervalSeconds * 500L);
     }
+
+    /** Converts a value of {@link #getHour} to the range [0, 24). */
+    static double toHourOfDay(double hour) {
+        return hour - 24 * Math.floor(hour / 24);
+    }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.appliance;
 
+import com.google.common.primitives.Doubles;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.readings.ReadingColumns;
@@ -19,7 +20,11 @@ public final class LoadTrace {
     private static final Duration DEFAULT_REPLAY_LENGTH = Duration.ofDays(1);
 
     /** A reading's power holds until the series' next reading, which also bridges gaps. */
-    private record Series(long[] startSeconds, double[] powerWatts) {}
+    private record Series(long[] startSeconds, double[] powerWatts, double minimumWatts, double maximumWatts) {
+        Series(long[] startSeconds, double[] powerWatts) {
+            this(startSeconds, powerWatts, Doubles.min(powerWatts), Doubles.max(powerWatts));
+        }
+    }
 
     private final List<Series> series;
     private final long firstSecond;
@@ -85,5 +90,13 @@ public final class LoadTrace {
         Series selected = series.get(seriesIndex);
         int index = Arrays.binarySearch(selected.startSeconds(), second);
         return selected.powerWatts()[index >= 0 ? index : Math.max(0, -index - 2)];
+    }
+
+    double getMinimumWatts(int seriesIndex) {
+        return series.get(seriesIndex).minimumWatts();
+    }
+
+    double getMaximumWatts(int seriesIndex) {
+        return series.get(seriesIndex).maximumWatts();
     }
 }

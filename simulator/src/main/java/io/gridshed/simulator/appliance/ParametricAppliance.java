@@ -34,6 +34,22 @@ abstract class ParametricAppliance extends Appliance {
         return settings.shedKwMean() * 1000 * sizeFactor;
     }
 
+    /** Returns an upper bound of the load without curtailment, before {@code current_day_load_factor}. */
+    abstract double getPeakLoadWatts();
+
+    @Override
+    final double getMaximumWatts() {
+        double shedFactor = behavior.thermostatShedFactorByHour().stream().reduce(1.0, Math::max);
+        return getPeakLoadWatts() * Math.max(1, behavior.currentDayLoadFactor())
+                + behavior.rebound().peakFactor() * shedFactor * getRatedWatts();
+    }
+
+    /** The power of these models is the mean over a duty cycle. */
+    @Override
+    final double toRunningFraction(double watts) {
+        return watts / getRatedWatts();
+    }
+
     @Override
     final double decidePowerWatts(double baselineWatts) {
         Action.Curtailment action = getActiveAction();

@@ -22,6 +22,14 @@ final class PhysicalThermostat extends Appliance {
         float celsius;
         boolean isCooling;
         int offStepCount = MINIMUM_OFF_STEPS;
+
+        Zone copyState() {
+            var copy = new Zone();
+            copy.celsius = celsius;
+            copy.isCooling = isCooling;
+            copy.offStepCount = offStepCount;
+            return copy;
+        }
     }
 
     private final float gainCelsius;
@@ -29,8 +37,8 @@ final class PhysicalThermostat extends Appliance {
     private final float stepResponse;
     private final float ratedWatts;
     private final float setpointCelsius;
-    private final Zone actual = new Zone();
-    private final Zone baseline = new Zone();
+    private Zone actual = new Zone();
+    private Zone baseline = new Zone();
 
     PhysicalThermostat(Identity identity) {
         super(identity);
@@ -49,6 +57,14 @@ final class PhysicalThermostat extends Appliance {
         actual.isCooling = random.nextDouble() < getDutyFraction(clock.startHour());
         baseline.celsius = actual.celsius;
         baseline.isCooling = actual.isCooling;
+    }
+
+    @Override
+    public Appliance copyState() {
+        var copy = (PhysicalThermostat) super.copyState();
+        copy.actual = actual.copyState();
+        copy.baseline = baseline.copyState();
+        return copy;
     }
 
     @Override

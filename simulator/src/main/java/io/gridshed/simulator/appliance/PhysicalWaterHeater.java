@@ -24,13 +24,20 @@ final class PhysicalWaterHeater extends Appliance {
     private static final class Tank {
         float celsius;
         boolean isHeating;
+
+        Tank copyState() {
+            var copy = new Tank();
+            copy.celsius = celsius;
+            copy.isHeating = isHeating;
+            return copy;
+        }
     }
 
     private final float volumeLiters;
     private final float setpointCelsius;
     private final float lossWattsPerCelsius;
-    private final Tank actual = new Tank();
-    private final Tank baseline = new Tank();
+    private Tank actual = new Tank();
+    private Tank baseline = new Tank();
     private float pendingDrawLiters;
     private boolean wasHeatWithheld;
 
@@ -44,6 +51,14 @@ final class PhysicalWaterHeater extends Appliance {
         actual.isHeating = random.nextDouble() < getDutyFraction(clock.startHour());
         baseline.celsius = actual.celsius;
         baseline.isHeating = actual.isHeating;
+    }
+
+    @Override
+    public Appliance copyState() {
+        var copy = (PhysicalWaterHeater) super.copyState();
+        copy.actual = actual.copyState();
+        copy.baseline = baseline.copyState();
+        return copy;
     }
 
     @Override

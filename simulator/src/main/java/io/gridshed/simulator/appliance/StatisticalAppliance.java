@@ -28,17 +28,21 @@ final class StatisticalAppliance extends ParametricAppliance {
     @Override
     double decideBaselinePowerWatts() {
         isActive = isActiveAt(getStepHour());
-        return isActive ? getLoadWatts() * behavior.currentDayLoadFactor() : 0;
+        return isActive ? getPeakLoadWatts() * behavior.currentDayLoadFactor() : 0;
     }
 
     @Override
     double getHistoryPowerWatts(double hour) {
-        return isActiveAt(hour) ? getLoadWatts() : 0;
+        return isActiveAt(hour) ? getPeakLoadWatts() : 0;
     }
 
     /** Evaluates the model once per slot, because a storm needs hundreds of millions of readings. */
     @Override
     public void fillHistory(long startMillis, int intervalSeconds, int[] wattHours, int count) {
+        if (!hasExactMeter()) {
+            super.fillHistory(startMillis, intervalSeconds, wattHours, count);
+            return;
+        }
         if (settings.activeFraction() == 1) {
             Arrays.fill(wattHours, 0, count, getHistoryWattHours(startMillis, intervalSeconds));
             return;
@@ -60,7 +64,8 @@ final class StatisticalAppliance extends ParametricAppliance {
         return (long) Math.floor(hour * slotsPerHour + slotPhase);
     }
 
-    private double getLoadWatts() {
+    @Override
+    double getPeakLoadWatts() {
         return settings.loadKwMean() * 1000 * sizeFactor;
     }
 

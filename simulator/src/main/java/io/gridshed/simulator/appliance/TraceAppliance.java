@@ -25,4 +25,15 @@ final class TraceAppliance extends ParametricAppliance {
     double getHistoryPowerWatts(double hour) {
         return trace.getPowerWatts(seriesIndex, hour - clock.startHour()) * sizeFactor;
     }
+
+    @Override
+    double getPeakLoadWatts() {
+        return trace.getMaximumWatts(seriesIndex) * sizeFactor;
+    }
+
+    @Override
+    double getMinimumWatts() {
+        double exportWatts = Math.min(0, trace.getMinimumWatts(seriesIndex)) * sizeFactor;
+        return super.getMinimumWatts() + exportWatts * Math.max(1, behavior.currentDayLoadFactor());
+    }
 }

@@ -10,6 +10,8 @@ import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.population.Feeder;
 import io.gridshed.simulator.fleet.population.Population;
@@ -25,8 +27,18 @@ import java.util.function.Consumer;
 
 /** Enrolls a population through the operator API, as a utility would. Repeating it changes nothing. */
 public final class Enrollment {
-    private static final List<String> DEVICE_FILE_COLUMNS =
-            List.of("device_id", "region", "device_type", "rated_kw", "home_id", "substation", "feeder");
+    private static final List<String> DEVICE_FILE_COLUMNS = List.of(
+            "device_id",
+            "region",
+            "device_type",
+            "rated_kw",
+            "home_id",
+            "substation",
+            "feeder",
+            "metering",
+            "refresh_s",
+            "meter_min_kw",
+            "meter_max_kw");
 
     private static final int MAX_ATTEMPT_COUNT = 10;
 
@@ -87,16 +99,30 @@ public final class Enrollment {
                 var writer = new CsvWriter(output, DEVICE_FILE_COLUMNS)) {
             for (int device = 0; device < population.getDeviceCount(); device++) {
                 Feeder feeder = population.getFeeder(device);
-                int ratedWatts = appliances.getEnrolledWatts(device, population.getType(device), feeder.region());
+                DeviceRecord.Builder record =
+                        appliances.createRecord(device, population.getType(device), feeder.region());
                 writer.addText(Population.formatDeviceId(device))
                         .addText(feeder.region())
                         .addText(population.getType(device).getExternalName())
-                        .addNumber(ratedWatts / 1000.0)
+                        .addNumber(record.getRatedWatts() / 1000.0)
                         .addText("h" + population.getHome(device))
                         .addText(feeder.substation())
                         .addText(feeder.feederId())
-                        .endRow();
+                        .addText(MeteringKind.ALL.get(record.getMeteringKind()).getExternalName())
+                        .addNumber(record.getRefreshSeconds());
+                addMeterBound(writer, -record.getMeterExportLimitWatts());
+                addMeterBound(writer, record.getMeterImportLimitWatts());
+                writer.endRow();
             }
+        }
+    }
+
+    /** Writes an empty value for {@code watts} of 0, which selects the default. */
+    private static void addMeterBound(CsvWriter writer, int watts) throws IOException {
+        if (watts == 0) {
+            writer.addText("");
+        } else {
+            writer.addNumber(watts / 1000.0);
         }
     }
 

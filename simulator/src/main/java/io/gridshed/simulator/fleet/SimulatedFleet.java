@@ -2,6 +2,7 @@ package io.gridshed.simulator.fleet;
 
 import com.google.common.io.Closer;
 import io.gridshed.api.node.Futures;
+import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
@@ -43,6 +44,7 @@ public final class SimulatedFleet implements Fleet {
     private final FleetOptions options;
     private final List<DeviceGroup> groups;
     private final DeviceSelections selections;
+    private final ApplianceModel appliances;
     private final @Nullable MqttConnector mqttConnector;
     private volatile SimulatorLoad startLoad = SimulatorLoad.measureNow(DatagramCounts.ZERO);
     private boolean isClosed;
@@ -51,7 +53,9 @@ public final class SimulatedFleet implements Fleet {
             FleetOptions options,
             BitSet shardDevices,
             List<DeviceGroup> groups,
+            ApplianceModel appliances,
             @Nullable MqttConnector mqttConnector) {
+        this.appliances = appliances;
         this.mqttConnector = mqttConnector;
         this.options = options;
         this.groups = groups;
@@ -75,8 +79,9 @@ public final class SimulatedFleet implements Fleet {
 
         long intervalMillis = population.getDefinition().telemetry().intervalSeconds() * 1000L;
         long originMillis = ReferenceClock.getMicros() / 1000 / intervalMillis * intervalMillis;
-        var blueprint = new FleetBlueprint(
-                options, credentials, population.createApplianceModel(originMillis), originMillis, mqttConnector);
+        ApplianceModel appliances = population.createApplianceModel(originMillis);
+        appliances.deferTimeline();
+        var blueprint = new FleetBlueprint(options, credentials, appliances, originMillis, mqttConnector);
         List<DeviceGroup> groups = IntStream.range(0, partitions.size())
                 .parallel()
                 .mapToObj(number -> createGroup(blueprint, number, partitions.get(number)))
@@ -84,7 +89,7 @@ public final class SimulatedFleet implements Fleet {
         for (int number = 0; number < groups.size(); number++) {
             groups.get(number).getLoop().startThread("fleet-" + number, groups.get(number));
         }
-        return new SimulatedFleet(options, shardDevices, groups, mqttConnector);
+        return new SimulatedFleet(options, shardDevices, groups, appliances, mqttConnector);
     }
 
     @Override
@@ -109,6 +114,7 @@ public final class SimulatedFleet implements Fleet {
 
     @Override
     public void startTimeline() {
+        appliances.startTimeline(ReferenceClock.getMicros() / 1000);
         runOnGroups(DeviceGroup::startOutages);
         queryGroups(group -> group.getLoop().takeLagMicros());
         startLoad = SimulatorLoad.measureNow(queryGroups(DeviceGroup::getDatagramCounts).stream()

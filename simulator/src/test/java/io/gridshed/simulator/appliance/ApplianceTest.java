@@ -285,7 +285,7 @@ class ApplianceTest {
         return fleet;
     }
 
-    private static Action.Curtailment getAction(DeviceType type) {
+    static Action.Curtailment getAction(DeviceType type) {
         return switch (type) {
             case THERMOSTAT -> new Action.SetpointOffset(20);
             case WATER_HEATER -> new Action.WaterHeaterShed();

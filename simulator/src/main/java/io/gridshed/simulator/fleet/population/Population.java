@@ -118,6 +118,7 @@ public final class Population {
                 settings.loadModel(),
                 settings.deviceTypes(),
                 definition.behavior(),
+                settings.toMeterSettings(),
                 trace,
                 definition.seed(),
                 originMillis);

@@ -59,6 +59,9 @@ public final class DeviceReadings {
      * device that is halfway through uploading history keeps its buffer as it is.
      */
     public void addHistory(int readingCount) {
+        if (!appliance.hasMeter()) {
+            return;
+        }
         if (!hasPendingHistory()) {
             pendingHistoryEnd = oldestHistoryInterval;
         } else if (pendingHistoryStart != oldestHistoryInterval) {
@@ -200,6 +203,10 @@ public final class DeviceReadings {
 
     /** Curtailed intervals get short runs of their own, which mostly lie within an event's window. */
     private void extendRun(int start, int readingCount, long wattHours, boolean isCurtailed, long nowMicros) {
+        // A result rightly discards the readings of such a meter, so the history does not list them.
+        if (appliance.canReportImpossibleValues()) {
+            return;
+        }
         if (runCount == 0
                 || start != runStart + runCount
                 || isCurtailed != isRunCurtailed

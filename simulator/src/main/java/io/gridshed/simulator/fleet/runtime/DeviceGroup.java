@@ -211,7 +211,9 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                     slot,
                     blueprint.credentials().getCredentials(device),
                     population.getRegion(device),
-                    blueprint.appliances().createAppliance(device, population.getType(device)),
+                    blueprint
+                            .appliances()
+                            .createAppliance(device, population.getType(device), population.getRegion(device)),
                     DeviceClock.drawClock(seed, device, definition.clocks(), offsetClasses, blueprint.originMillis()),
                     link);
             devices[slot].readings.addHistory(historyCount);

@@ -45,7 +45,7 @@ abstract class DeviceHardware implements DevicePlatform {
         long startWattHours = 0;
         for (int interval = 0; interval < grid.toInterval(context.loop().getNowMillis()); interval++) {
             meter.advanceTo(grid.toStartMillis(interval + 1));
-            long endWattHours = Math.round(meter.getAppliance().getEnergyWattHours());
+            long endWattHours = Math.round(meter.getAppliance().getReportedWattHours());
             readings.appendReading(new Reading(
                     grid.toStartMillis(interval), (int) (endWattHours - startWattHours), 0, SequenceNumber.ZERO));
             startWattHours = endWattHours;
@@ -74,13 +74,13 @@ abstract class DeviceHardware implements DevicePlatform {
     @Override
     public final long readEnergyJoules(long timeMillis) {
         meter.advanceTo(clock.toReferenceMicros(timeMillis) / 1000);
-        return Math.round(meter.getAppliance().getEnergyWattHours() * JOULES_PER_WATT_HOUR);
+        return Math.round(meter.getAppliance().getReportedWattHours() * JOULES_PER_WATT_HOUR);
     }
 
     @Override
     public final int readPowerWatts(long nowMillis) {
         advanceAppliance();
-        return (int) Math.round(meter.getAppliance().getPowerWatts());
+        return (int) Math.rint(meter.getAppliance().getReportedWatts());
     }
 
     @Override

@@ -15,6 +15,8 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
 import io.gridshed.simulator.appliance.LoadModel;
+import io.gridshed.simulator.appliance.MeterFault;
+import io.gridshed.simulator.appliance.MeterSettings;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxKeepaliveSeconds the limit of the adaptive keepalive interval; 0 selects the agent's default
  * @param traceFile the readings file that the {@code trace} load model replays
  * @param traceStart the time in that file at which the replay starts; by default one day before its end
+ * @param ratingErrorSigma see {@link MeterSettings}, as for the two keys that follow
  */
 public record FleetSettings(
         Map<String, Double> regionFractions,
@@ -44,6 +47,9 @@ public record FleetSettings(
         LoadModel loadModel,
         @Nullable String traceFile,
         @Nullable Instant traceStart,
+        double ratingErrorSigma,
+        double meterNoiseSigma,
+        List<MeterFault> meterFaults,
         Map<DeviceType, DeviceTypeSettings> deviceTypes) {
     public FleetSettings {
         regionFractions = ImmutableMap.copyOf(checkPresent("region_fractions", regionFractions));
@@ -80,6 +86,12 @@ public record FleetSettings(
                 (loadModel == LoadModel.TRACE) == (traceFile != null),
                 "trace_file=%s must be set if and only if load_model is trace",
                 traceFile);
+        meterFaults = new MeterSettings(ratingErrorSigma, meterNoiseSigma, requireNonNullElse(meterFaults, List.of()))
+                .faults();
+    }
+
+    public MeterSettings toMeterSettings() {
+        return new MeterSettings(ratingErrorSigma, meterNoiseSigma, meterFaults);
     }
 
     /** Returns the share of the fleet that is on the hot feeders of {@code region}. */
