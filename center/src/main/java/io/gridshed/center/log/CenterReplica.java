@@ -107,7 +107,7 @@ public final class CenterReplica {
     }
 
     public CompletableFuture<AppliedEntry> appendEntryAsync(CenterEntry.Builder content) {
-        return log.appendEntry(content.setFormatVersion(CenterState.FORMAT_VERSION)
+        return log.appendEntry(content.setFormatVersion(CenterState.FORMAT.currentVersion())
                 .setTimeMillis(getEpochMillis())
                 .addAllRegions(regions)
                 .build()

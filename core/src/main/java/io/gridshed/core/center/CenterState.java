@@ -1,7 +1,5 @@
 package io.gridshed.core.center;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.AuditRecord;
@@ -18,6 +16,7 @@ import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LocalAction;
@@ -36,7 +35,7 @@ import java.util.stream.Stream;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final int FORMAT_VERSION = 1;
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 2);
     public static final String CENTER_SITE = "center";
 
     private static final String RESTORE_ACTION = "restore_backup";
@@ -101,7 +100,7 @@ public final class CenterState {
 
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
-        checkFormatVersion(entry.getFormatVersion());
+        FORMAT.checkVersion(entry.getFormatVersion());
         entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
         switch (entry.getContentCase()) {
@@ -129,7 +128,7 @@ public final class CenterState {
     public Stream<SnapshotRecord> captureSnapshot() {
 
         SnapshotHeader header = SnapshotHeader.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(FORMAT.currentVersion())
                 .setLastEpoch(cells.getLastEpoch())
                 .setLastOutboxSequence(outbox.getLastSequence())
                 .build();
@@ -156,7 +155,7 @@ public final class CenterState {
     public void restoreRecord(SnapshotRecord record) {
         switch (record.getContentCase()) {
             case HEADER -> {
-                checkFormatVersion(record.getHeader().getFormatVersion());
+                FORMAT.checkVersion(record.getHeader().getFormatVersion());
                 cells.restoreLastEpoch(record.getHeader().getLastEpoch());
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
             }
@@ -374,13 +373,5 @@ public final class CenterState {
         return values.stream()
                 .map(value ->
                         setContent.apply(SnapshotRecord.newBuilder(), value).build());
-    }
-
-    private static void checkFormatVersion(int formatVersion) {
-        checkState(
-                formatVersion == FORMAT_VERSION,
-                "format_version=%s is not supported; expected %s",
-                formatVersion,
-                FORMAT_VERSION);
     }
 }

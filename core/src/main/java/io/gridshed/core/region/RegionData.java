@@ -8,6 +8,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Iterator;
@@ -20,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 2);
 
     final DeviceTable devices = new DeviceTable();
     final DeviceRegistry registry = new DeviceTableView(() -> devices);
@@ -32,8 +33,9 @@ final class RegionData {
     final FragmentAssembler fragments = new FragmentAssembler();
     final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
 
-    volatile RegionHeader header =
-            RegionHeader.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION).build();
+    volatile RegionHeader header = RegionHeader.newBuilder()
+            .setFormatVersion(SNAPSHOT_FORMAT.currentVersion())
+            .build();
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {
@@ -65,16 +67,15 @@ final class RegionData {
                 Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
     }
 
-    /** @throws IllegalArgumentException if the snapshot is truncated or has an unknown format */
+    /** @throws IllegalArgumentException if the snapshot is truncated */
     static RegionData restoreParts(Iterator<SnapshotPart> parts) {
         var data = new RegionData();
         checkArgument(parts.hasNext(), "The snapshot is empty");
-        data.header = parts.next().getHeader();
-        checkArgument(
-                data.header.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
-                "The snapshot has format_version=%s; expected %s",
-                data.header.getFormatVersion(),
-                SNAPSHOT_FORMAT_VERSION);
+        RegionHeader storedHeader = parts.next().getHeader();
+        SNAPSHOT_FORMAT.checkVersion(storedHeader.getFormatVersion());
+        data.header = storedHeader.toBuilder()
+                .setFormatVersion(SNAPSHOT_FORMAT.currentVersion())
+                .build();
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {

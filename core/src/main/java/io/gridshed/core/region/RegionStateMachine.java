@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -37,8 +38,7 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class RegionStateMachine implements RegionState {
-    /** The {@code format_version} of the entries that this class applies. */
-    public static final int ENTRY_FORMAT_VERSION = 1;
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 2);
 
     private volatile RegionData data = new RegionData();
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
@@ -47,7 +47,9 @@ public final class RegionStateMachine implements RegionState {
 
     /** Starts an entry of the current format. */
     public static ControlEntry.Builder createEntry(long timeMillis) {
-        return ControlEntry.newBuilder().setFormatVersion(ENTRY_FORMAT_VERSION).setTimeMillis(timeMillis);
+        return ControlEntry.newBuilder()
+                .setFormatVersion(ENTRY_FORMAT.currentVersion())
+                .setTimeMillis(timeMillis);
     }
 
     /**
@@ -71,7 +73,7 @@ public final class RegionStateMachine implements RegionState {
         return data.captureParts();
     }
 
-    /** Replaces the state, or throws {@link IllegalArgumentException} and changes nothing. */
+    /** Replaces the state, or throws and changes nothing. */
     public void restoreSnapshot(Iterator<SnapshotPart> parts) {
         data = RegionData.restoreParts(parts);
         notifyListeners(RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), getEvents());
@@ -246,12 +248,7 @@ public final class RegionStateMachine implements RegionState {
     }
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
-        checkState(
-                entry.getFormatVersion() == ENTRY_FORMAT_VERSION,
-                "The entry at logIndex=%s has format_version=%s; expected %s",
-                logIndex,
-                entry.getFormatVersion(),
-                ENTRY_FORMAT_VERSION);
+        ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
         var context = new EntryContext(getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()));
         RoundEntry round = entry.getRound();
         RoaringBitmap additions;

@@ -78,7 +78,7 @@ final class CenterFixture {
     }
 
     byte[] applyEntry(CenterEntry.Builder entry) {
-        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT_VERSION)
+        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT.currentVersion())
                 .setTimeMillis(nowMillis)
                 .addAllRegions(REGIONS)
                 .build());

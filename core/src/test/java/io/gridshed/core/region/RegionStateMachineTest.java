@@ -113,8 +113,8 @@ class RegionStateMachineTest {
     @Test
     void stopsAtEntryOfUnknownFormat() {
         assertThatIllegalStateException()
-                .isThrownBy(() -> new RegionFixture().applyEntry(entry -> entry.setFormatVersion(2)))
-                .withMessageContaining("format_version=2");
+                .isThrownBy(() -> new RegionFixture().applyEntry(entry -> entry.setFormatVersion(99)))
+                .withMessageContaining("format_version=99");
     }
 
     @Test
