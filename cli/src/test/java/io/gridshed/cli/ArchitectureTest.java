@@ -51,6 +51,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheRaftAdapterUsesRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.gridshed.replication.raft")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(CLASSES);
+    }
+
+    @Test
     void coreAndAgentUseNoFilesSocketsThreadsOrClocks() {
         noClasses()
                 .that()

@@ -2,7 +2,7 @@ package io.gridshed.replication.raft;
 
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
-import io.gridshed.replication.proto.ReplicaStatus;
+import io.gridshed.replication.consensus.ReplicaView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,15 +42,6 @@ final class FailoverTrigger {
     private final Supplier<Timestamp> leaderContactTime;
     private final Duration electionTimeout;
     private Timestamp refreshDueTime = Timestamp.currentTime();
-
-    /** What this node's replica knows of its group. */
-    interface ReplicaView {
-        Optional<LogPeer> findLeader();
-
-        List<LogPeer> getMembers();
-
-        ReplicaStatus getStatus();
-    }
 
     FailoverTrigger(LogOptions options, RaftServer server, ReplicaView replica, Supplier<Timestamp> leaderContactTime) {
         this.options = options;

@@ -38,7 +38,7 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public GrpcServicesImpl getServerRpc() {
-        return ((GuardedTransport.GuardedServerRpc) getServer().getRaftServer().getServerRpc()).getUnguarded();
+        return ((OutboundGuard) getServer().getRaftServer().getServerRpc()).getUnguarded();
     }
 
     /** Makes a heartbeat due when no append would carry a new commit index to the follower. */

@@ -4,6 +4,9 @@ import com.google.common.collect.Comparators;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.consensus.Envelope;
+import io.gridshed.replication.consensus.Members;
+import io.gridshed.replication.consensus.ReplicaView;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,7 +42,7 @@ import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and commands to this process's Ratis server. Thread-safe. A command may block while the disk is behind. */
-final class LocalReplica implements FailoverTrigger.ReplicaView {
+final class LocalReplica implements ReplicaView {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
@@ -108,12 +111,12 @@ final class LocalReplica implements FailoverTrigger.ReplicaView {
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .addAllVoterSets(
-                        getVoterSets().stream().map(RatisTypes::toMemberList).toList())
+                        getVoterSets().stream().map(Members::toMemberList).toList())
                 .build();
     }
 
-    /** Returns the sets of which a quorum needs a majority each: two during a membership change, else one. */
-    List<List<LogPeer>> getVoterSets() {
+    @Override
+    public List<List<LogPeer>> getVoterSets() {
         RaftConfiguration configuration = division.getRaftConf();
         return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
                 .filter(peers -> !peers.isEmpty())
@@ -129,7 +132,6 @@ final class LocalReplica implements FailoverTrigger.ReplicaView {
         return List.copyOf(members);
     }
 
-    /** Returns the member that this replica believes to be the leader. */
     @Override
     public Optional<LogPeer> findLeader() {
         RaftPeerId leaderId = getInfo().getLeaderId();

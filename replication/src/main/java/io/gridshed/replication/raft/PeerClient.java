@@ -3,6 +3,8 @@ package io.gridshed.replication.raft;
 import com.google.common.primitives.Longs;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.consensus.Members;
+import io.gridshed.replication.consensus.PeerCaller;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,7 +30,7 @@ import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /** Calls {@link PeerProtocol} on other replicas. Thread-safe. Futures complete on its event loop. */
-final class PeerClient implements AutoCloseable {
+final class PeerClient implements PeerCaller, AutoCloseable {
     private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
 
     /** Long enough for a TLS handshake in a new JVM on an overloaded machine, which would otherwise start over. */
@@ -62,7 +64,8 @@ final class PeerClient implements AutoCloseable {
     }
 
     /** The future fails if the peer is unreachable, or when {@link #closeSilentConnections} closes its connection. */
-    CompletableFuture<ReplicaStatus> getStatus(LogPeer peer) {
+    @Override
+    public CompletableFuture<ReplicaStatus> getStatus(LogPeer peer) {
         StatusStream stream;
         synchronized (this) {
             if (isClosed) {
@@ -103,14 +106,14 @@ final class PeerClient implements AutoCloseable {
                 .thenApply(reply -> reply.length > 0);
     }
 
-    /** Completes once {@code peer} durably refuses appends up to {@code term}. */
-    CompletableFuture<Void> fenceTerm(LogPeer peer, long term, Duration timeout) {
+    @Override
+    public CompletableFuture<Void> fenceTerm(LogPeer peer, long term, Duration timeout) {
         return callPeer(peer, protocol.getFenceTermMethod(), Longs.toByteArray(term), createOptions(timeout))
                 .thenAccept(_ -> {});
     }
 
     CompletableFuture<Void> changeMembers(LogPeer leader, List<LogPeer> members) {
-        byte[] request = RatisTypes.toMemberList(members).toByteArray();
+        byte[] request = Members.toMemberList(members).toByteArray();
         return callPeer(leader, protocol.getChangeMembersMethod(), request, createOptions(MEMBERSHIP_CHANGE_TIMEOUT))
                 .thenAccept(_ -> {});
     }

@@ -3,6 +3,7 @@ package io.gridshed.replication.raft;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.proto.MemberList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -82,7 +83,7 @@ final class PeerProtocol {
                 .addMethod(
                         changeMembersMethod,
                         createHandler(request -> replica.get()
-                                .changeMembers(RatisTypes.toLogPeers(parseMessage(MemberList.parser(), request)))
+                                .changeMembers(Members.toLogPeers(parseMessage(MemberList.parser(), request)))
                                 .thenApply(_ -> EMPTY)))
                 .build();
     }

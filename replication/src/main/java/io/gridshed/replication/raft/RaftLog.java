@@ -17,6 +17,13 @@ import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.consensus.CatchUp;
+import io.gridshed.replication.consensus.ElectionDeadline;
+import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.ProposalTracker;
+import io.gridshed.replication.consensus.QuorumBarrier;
+import io.gridshed.replication.consensus.RestartRule;
+import io.gridshed.replication.consensus.VoteFilter;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -248,7 +255,7 @@ public final class RaftLog implements ReplicatedLog {
                     options.nodeId(),
                     options.groupName());
             ReplicaStatus status = replica.getStatus();
-            voteFilter.updateBounds(new RestartRule.Bounds(status.getTerm(), RatisTypes.getLastEntry(status)));
+            voteFilter.updateBounds(new RestartRule.Bounds(status.getTerm(), LogPosition.getLastEntry(status)));
         }
         isStarted = true;
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
@@ -287,7 +294,7 @@ public final class RaftLog implements ReplicatedLog {
                 leadership.isLeader(),
                 replica.findLeader().map(LogPeer::nodeId).orElse(null),
                 replica.getInfo().getCurrentTerm(),
-                adapter.getAppliedPosition().getPosition().getIndex(),
+                adapter.getAppliedPosition().getPosition().index(),
                 replica.getMembers());
     }
 

@@ -2,8 +2,8 @@ package io.gridshed.replication.raft;
 
 import com.google.common.net.HostAndPort;
 import io.gridshed.replication.LogPeer;
-import io.gridshed.replication.proto.Member;
-import io.gridshed.replication.proto.MemberList;
+import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.VoteRequest;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -11,11 +11,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** Conversions between the types of Ratis, of the peer protocol and of the log interface. */
+/** Conversions between the types of Ratis and of Gridshed. */
 final class RatisTypes {
     private RatisTypes() {}
 
@@ -41,26 +42,16 @@ final class RatisTypes {
                 .toList();
     }
 
-    static List<LogPeer> toLogPeers(MemberList list) {
-        return list.getMembersList().stream()
-                .map(member -> new LogPeer(member.getNodeId(), member.getHost(), member.getPort(), member.getIsVoter()))
-                .toList();
+    static LogPosition toPosition(TermIndex entry) {
+        return new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
-    static MemberList toMemberList(List<LogPeer> peers) {
-        var list = MemberList.newBuilder();
-        for (LogPeer peer : peers) {
-            list.addMembers(Member.newBuilder()
-                    .setNodeId(peer.nodeId())
-                    .setHost(peer.host())
-                    .setPort(peer.port())
-                    .setIsVoter(peer.isVoter()));
-        }
-        return list.build();
-    }
-
-    static List<List<LogPeer>> getVoterSets(ReplicaStatus status) {
-        return status.getVoterSetsList().stream().map(RatisTypes::toLogPeers).toList();
+    static VoteRequest toVoteRequest(RequestVoteRequestProto request) {
+        // Ratis sends (0, 0) for an empty log, which sorts below every real entry, since terms start at 1.
+        return new VoteRequest(
+                request.getCandidateTerm(),
+                toPosition(TermIndex.valueOf(request.getCandidateLastEntry())),
+                request.getPreVote());
     }
 
     static TermIndex getLastEntry(ReplicaStatus status) {

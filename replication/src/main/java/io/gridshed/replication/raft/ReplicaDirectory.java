@@ -50,6 +50,10 @@ final class ReplicaDirectory {
         return groupDirectory;
     }
 
+    Path getSegmentDirectory() {
+        return segmentDirectory;
+    }
+
     /** Returns whether group creation prepared this directory, or the replica has caught up in it at least once. */
     boolean isInitialized() {
         return isInitialized;

@@ -4,6 +4,10 @@ import com.google.common.base.Ticker;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.consensus.AppliedPosition;
+import io.gridshed.replication.consensus.Envelope;
+import io.gridshed.replication.consensus.ProposalTracker;
+import io.gridshed.replication.consensus.SnapshotSchedule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -80,6 +84,11 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
+        // Ratis has locked the directory, and has not read the log yet.
+        TornTail.discardTornTail(
+                directory.getSegmentDirectory(),
+                options.peers().stream()
+                        .anyMatch(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId())));
         snapshots.init(storage);
         directory.syncLayout();
         recordAppliedEntry(snapshots.restoreInto(stateMachine));
@@ -134,14 +143,14 @@ final class StateMachineAdapter extends BaseStateMachine {
         if (proposals.advanceAppliedTerm(entry.getTerm())) {
             listener.onLeaderChange();
         }
-        appliedPosition.advancePosition(entry);
+        appliedPosition.advancePosition(RatisTypes.toPosition(entry));
     }
 
     private void startSnapshotIfDue() {
         if (!schedule.isDue() || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
             return;
         }
-        TermIndex lastEntry = appliedPosition.getPosition();
+        TermIndex lastEntry = getLastAppliedTermIndex();
         startedSnapshotIndex = lastEntry.getIndex();
         long purgeIndex = schedule.startSnapshot(snapshots.getLastEntry().getIndex(), lastEntry.getIndex());
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();

@@ -1,4 +1,4 @@
-/** The replicated log on Apache Ratis, with the safeguards that docs/replication.md describes. */
+/** The replicated log on Apache Ratis, with the rules of {@code consensus} attached and its defects corrected. */
 @NullMarked
 package io.gridshed.replication.raft;
 

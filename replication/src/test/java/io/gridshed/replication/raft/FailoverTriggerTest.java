@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.consensus.ReplicaView;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,7 +100,7 @@ class FailoverTriggerTest {
         });
     }
 
-    private static final class FixedReplicaView implements FailoverTrigger.ReplicaView {
+    private static final class FixedReplicaView implements ReplicaView {
         @Override
         public Optional<LogPeer> findLeader() {
             return Optional.of(MEMBERS.get(1));
@@ -108,6 +109,11 @@ class FailoverTriggerTest {
         @Override
         public List<LogPeer> getMembers() {
             return MEMBERS;
+        }
+
+        @Override
+        public List<List<LogPeer>> getVoterSets() {
+            return List.of(getMembers());
         }
 
         @Override

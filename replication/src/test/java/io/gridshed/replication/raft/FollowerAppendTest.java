@@ -5,6 +5,7 @@ import static io.gridshed.replication.raft.TestGroup.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.consensus.Envelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -44,6 +44,21 @@ class RestartTest {
         }
     }
 
+    /** Node 1 would vote for node 0 without the outbound guard, and get its vote without the inbound guard. */
+    @Test
+    void restartedVoterNeitherVotesNorStandsBeforeItsPeersHaveAnswered() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            group.appendValue(0, "a");
+            group.readValues(1);
+            group.stopNodes(0, 1, 2);
+            RaftLog.acceptDataLoss(group.getOptions(1));
+
+            group.startNodes(0, 1);
+
+            assertNoLeaderEmerges(group, 0, 1);
+        }
+    }
+
     @Test
     void refillsErasedFollowerWhichThenVotes() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {

@@ -13,12 +13,12 @@ public enum InjectedBug {
     NO_RESTART_RULE(
             Promise.P2,
             new Patch(
-                    "replication.raft.VoteFilter",
+                    "replication.consensus.VoteFilter",
                     "isOpen",
                     code -> code.iconst_1().ireturn()),
-            new Patch("replication.raft.VoteFilter", "checkVote", CodeBuilder::return_),
+            new Patch("replication.consensus.VoteFilter", "checkVote", CodeBuilder::return_),
             new Patch(
-                    "replication.raft.VoteFilter",
+                    "replication.consensus.VoteFilter",
                     "getMinimumLeaderTerm",
                     code -> code.lconst_0().lreturn())),
     /** The agent takes its own clock for region time: regionTimeMillis = requestSentMillis. */

@@ -2,7 +2,8 @@ package io.gridshed.simulator.deterministic.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.replication.raft.VoteFilter;
+import io.gridshed.replication.consensus.VoteFilter;
+import io.gridshed.replication.consensus.VoteRequest;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -16,8 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +124,7 @@ final class Consensus {
         resetElectionTimer();
         ballot = null;
         long term = disk.term + 1;
-        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
-                .setCandidateTerm(term)
-                .setCandidateLastEntry(disk.getLastEntry().toProto())
-                .setPreVote(isPreVote)
-                .build();
+        VoteRequest request = new VoteRequest(term, disk.getLastEntry(), isPreVote);
         // Ratis raises its term before the filter sees the request, which is how it passes the filter's term bound.
         if (!isPreVote) {
             disk.term = term;
@@ -148,17 +143,17 @@ final class Consensus {
         }));
     }
 
-    private boolean decideVote(String candidateId, RequestVoteRequestProto request) {
+    private boolean decideVote(String candidateId, VoteRequest request) {
         boolean hasLeader =
                 isLeader() || (leader != null && process.getTrueMicros() - leaderHeardMicros < ELECTION_TIMEOUT_MICROS);
-        if (hasLeader || request.getCandidateTerm() < disk.term || !passesVoteFilter(request)) {
+        if (hasLeader || request.candidateTerm() < disk.term || !passesVoteFilter(request)) {
             return false;
         }
-        boolean isUpToDate = TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(disk.getLastEntry()) >= 0;
-        if (request.getPreVote()) {
+        boolean isUpToDate = request.candidateLastEntry().compareTo(disk.getLastEntry()) >= 0;
+        if (request.isPreVote()) {
             return isUpToDate;
         }
-        observeTerm(request.getCandidateTerm());
+        observeTerm(request.candidateTerm());
         if (isUpToDate && disk.votedFor == null) {
             disk.votedFor = candidateId;
             resetElectionTimer();
@@ -297,7 +292,7 @@ final class Consensus {
         return group.isMajority(memberCount);
     }
 
-    private boolean passesVoteFilter(RequestVoteRequestProto request) {
+    private boolean passesVoteFilter(VoteRequest request) {
         if (!voteFilter.isOpen()) {
             return false;
         }

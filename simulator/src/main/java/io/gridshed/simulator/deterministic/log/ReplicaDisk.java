@@ -1,9 +1,9 @@
 package io.gridshed.simulator.deterministic.log;
 
+import io.gridshed.replication.consensus.LogPosition;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one replica. A write is durable at once; an old copy models a disk that was rolled back. */
@@ -48,8 +48,8 @@ final class ReplicaDisk {
         return snapshot.index() + entries.size();
     }
 
-    TermIndex getLastEntry() {
-        return TermIndex.valueOf(getTerm(getLastIndex()), getLastIndex());
+    LogPosition getLastEntry() {
+        return new LogPosition(getTerm(getLastIndex()), getLastIndex());
     }
 
     /** {@code index} is from the snapshot's to the last. */

@@ -13,8 +13,9 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.RestartRule;
 import io.gridshed.replication.proto.ReplicaStatus;
-import io.gridshed.replication.raft.RestartRule;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -32,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a {@link LogGroup}: appends, quorum read barriers, the restart rule, applying and snapshots. */
@@ -43,7 +43,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private static final long MAX_SNAPSHOT_WRITE_MICROS = 3 * EventQueue.SECOND;
     private static final byte[] NO_RESULT = {};
 
-    private record BarrierWait(TermIndex entry, CompletableFuture<Long> result) {}
+    private record BarrierWait(LogPosition entry, CompletableFuture<Long> result) {}
 
     final SimulatedProcess process;
     final Consensus consensus;
@@ -58,7 +58,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private final CompletableFuture<Void> readiness = new CompletableFuture<>();
     private final Set<Proposal> proposals = new LinkedHashSet<>();
     private final List<BarrierWait> barrierWaits = new ArrayList<>();
-    private TermIndex applied = TermIndex.valueOf(0, 0);
+    private LogPosition applied = new LogPosition(0, 0);
     private long capturedIndex;
     private long fenceTerm;
     private boolean hasBounds;
@@ -114,7 +114,7 @@ public final class SimulatedLog implements ReplicatedLog {
                 leadership.isLeader(),
                 consensus.getLeaderId(),
                 disk.term,
-                applied.getIndex(),
+                applied.index(),
                 List.of());
     }
 
@@ -199,7 +199,7 @@ public final class SimulatedLog implements ReplicatedLog {
         return ReplicaStatus.newBuilder()
                 .setNodeId(nodeId)
                 .setTerm(disk.term)
-                .setLastEntryTerm(disk.getLastEntry().getTerm())
+                .setLastEntryTerm(disk.getLastEntry().term())
                 .setLastEntryIndex(disk.getLastIndex())
                 .setIsInitialized(disk.isInitialized)
                 .setFencedTerm(disk.fencedTerm)
@@ -235,8 +235,8 @@ public final class SimulatedLog implements ReplicatedLog {
         process.scheduleTask(
                 Math.min(remainingMicros, STATUS_TIMEOUT_MICROS), () -> readQuorum(result, deadlineMicros));
         if (readiness.isDone()) {
-            List<TermIndex> lastEntries = new ArrayList<>(List.of(disk.getLastEntry()));
-            this.<TermIndex>queryPeers(peer -> peer.readiness.isDone() ? peer.disk.getLastEntry() : null, entry -> {
+            List<LogPosition> lastEntries = new ArrayList<>(List.of(disk.getLastEntry()));
+            this.<LogPosition>queryPeers(peer -> peer.readiness.isDone() ? peer.disk.getLastEntry() : null, entry -> {
                 lastEntries.add(entry);
                 if (!result.isDone() && group.isMajority(lastEntries.size())) {
                     barrierWaits.add(new BarrierWait(Collections.max(lastEntries), result));
@@ -249,7 +249,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private void completeBarriers() {
         for (BarrierWait wait : List.copyOf(barrierWaits)) {
             if (wait.entry().compareTo(applied) <= 0) {
-                wait.result().complete(applied.getIndex());
+                wait.result().complete(applied.index());
             }
         }
         barrierWaits.removeIf(wait -> wait.result().isDone());
@@ -281,7 +281,7 @@ public final class SimulatedLog implements ReplicatedLog {
     /** Once an entry of a later term is applied, a proposal of an earlier one can never be, and may be sent again. */
     private void sendWaitingProposals() {
         for (Proposal proposal : proposals) {
-            if (proposal.sentTerm == Proposal.NOT_SENT || proposal.sentTerm < applied.getTerm()) {
+            if (proposal.sentTerm == Proposal.NOT_SENT || proposal.sentTerm < applied.term()) {
                 proposal.sentTerm = Proposal.NOT_SENT;
                 consensus.sendProposal(proposal);
             }
@@ -290,7 +290,7 @@ public final class SimulatedLog implements ReplicatedLog {
 
     /** Listeners run on a simulated thread, so that the threads that they start are simulated too. */
     private void reportLeadership() {
-        boolean isLeader = consensus.isLeader() && readiness.isDone() && applied.getTerm() == disk.term;
+        boolean isLeader = consensus.isLeader() && readiness.isDone() && applied.term() == disk.term;
         if (isLeader != isLeadershipReported) {
             isLeadershipReported = isLeader;
             process.startThread(() -> leadership.setLeader(isLeadershipReported));
@@ -298,7 +298,7 @@ public final class SimulatedLog implements ReplicatedLog {
     }
 
     private void scheduleApply() {
-        if (!isApplyScheduled && applied.getIndex() < disk.commitIndex) {
+        if (!isApplyScheduled && applied.index() < disk.commitIndex) {
             isApplyScheduled = true;
             long maxDelayMicros = readiness.isDone() ? EventQueue.MILLISECOND : replayDelayMicros;
             process.scheduleTask(
@@ -307,8 +307,8 @@ public final class SimulatedLog implements ReplicatedLog {
                     () -> {
                         isApplyScheduled = false;
                         restoreNewerSnapshot(Coverage.SNAPSHOT_INSTALLED_BY_LEADER);
-                        if (applied.getIndex() < disk.commitIndex) {
-                            applyEntry(applied.getIndex() + 1);
+                        if (applied.index() < disk.commitIndex) {
+                            applyEntry(applied.index() + 1);
                         }
                         completeBarriers();
                         handleConsensusChange();
@@ -321,7 +321,7 @@ public final class SimulatedLog implements ReplicatedLog {
         Proposal proposal = entry.proposal();
         byte[] content = proposal == null ? null : proposal.content;
         byte[] result = content == null ? NO_RESULT : stateMachine.applyEntry(index, content);
-        applied = TermIndex.valueOf(entry.term(), index);
+        applied = new LogPosition(entry.term(), index);
         if (group.recordAppliedEntry(index, entry) && content != null) {
             group.reportCommit(content, new AppliedEntry(index, result));
         }
@@ -335,14 +335,14 @@ public final class SimulatedLog implements ReplicatedLog {
 
     /** The snapshot is written some time after its capture, while later entries are applied. */
     private void takeSnapshot() {
-        TermIndex position = applied;
-        capturedIndex = position.getIndex();
+        LogPosition position = applied;
+        capturedIndex = position.index();
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
         process.scheduleTask(process.getRandom().nextLong(MAX_SNAPSHOT_WRITE_MICROS), () -> {
             try {
                 Path directory = group.createSnapshotDirectory();
                 snapshot.writeTo(directory);
-                disk.storeSnapshot(new ReplicaDisk.Snapshot(position.getTerm(), position.getIndex(), directory));
+                disk.storeSnapshot(new ReplicaDisk.Snapshot(position.term(), position.index(), directory));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -351,7 +351,7 @@ public final class SimulatedLog implements ReplicatedLog {
 
     private void restoreNewerSnapshot(Coverage situation) {
         ReplicaDisk.Snapshot snapshot = disk.getSnapshot();
-        if (snapshot.index() <= applied.getIndex()) {
+        if (snapshot.index() <= applied.index()) {
             return;
         }
         group.observer.countCase(situation);
@@ -360,7 +360,7 @@ public final class SimulatedLog implements ReplicatedLog {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        applied = TermIndex.valueOf(snapshot.term(), snapshot.index());
+        applied = new LogPosition(snapshot.term(), snapshot.index());
         capturedIndex = snapshot.index();
         // The snapshot may hold any proposal that was sent.
         List.copyOf(proposals).forEach(this::failProposal);

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import com.google.common.base.Stopwatch;
 import io.gridshed.replication.LogOptions;
@@ -17,22 +17,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes a replica from its start to the point at which it may answer: the restart rule, then a no-op of its own. */
-final class CatchUp {
+public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
     private final LogOptions options;
-    private final LocalReplica replica;
-    private final PeerClient peers;
+    private final ReplicaView replica;
+    private final PeerCaller peers;
     private final VoteFilter voteFilter;
     private final Set<LogPeer> knownPeers;
     private final Stopwatch sinceStart = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
     private long fenceTerm;
 
-    CatchUp(LogOptions options, LocalReplica replica, PeerClient peers, VoteFilter voteFilter) {
+    public CatchUp(LogOptions options, ReplicaView replica, PeerCaller peers, VoteFilter voteFilter) {
         this.options = options;
         this.replica = replica;
         this.peers = peers;
@@ -44,7 +44,7 @@ final class CatchUp {
      * Blocks until the replica has applied a no-op that it proposed after its start, and with it every entry that was
      * committed before.
      */
-    void runUntilReady(Supplier<CompletableFuture<?>> noOpAppender) throws InterruptedException {
+    public void runUntilReady(Supplier<CompletableFuture<?>> noOpAppender) throws InterruptedException {
         while (!voteFilter.isOpen()) {
             queryPeers();
             Thread.sleep(voteFilter.isOpen() ? Duration.ZERO : POLL_INTERVAL);
@@ -84,7 +84,7 @@ final class CatchUp {
                 .join();
         // This replica's own membership may be as old as its disk.
         replies.values().stream()
-                .flatMap(status -> RatisTypes.getVoterSets(status).stream())
+                .flatMap(status -> Members.getVoterSets(status).stream())
                 .flatMap(List::stream)
                 .forEach(knownPeers::add);
         switch (RestartRule.evaluateReplies(options.nodeId(), replies, haveOldElectionsEnded, fenceTerm)) {

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import com.google.common.base.Ticker;
 import java.io.IOException;
@@ -9,19 +9,19 @@ import java.time.Duration;
  * but a candidate that resumes from a pause can take a late vote before it notices. A restarted voter relies on this
  * bound: it waits until no election can still count a vote that it has forgotten. Thread-safe.
  */
-final class ElectionDeadline {
+public final class ElectionDeadline {
     private final Duration timeout;
     private final Ticker ticker;
     private long electionTerm;
     private long startNanos;
 
-    ElectionDeadline(Duration timeout, Ticker ticker) {
+    public ElectionDeadline(Duration timeout, Ticker ticker) {
         this.timeout = timeout;
         this.ticker = ticker;
     }
 
     /** Call this before each vote request is sent. The first request of a term starts the timeout. */
-    synchronized void recordRequest(long term) {
+    public synchronized void recordRequest(long term) {
         if (term > electionTerm) {
             electionTerm = term;
             startNanos = ticker.read();
@@ -29,7 +29,7 @@ final class ElectionDeadline {
     }
 
     /** Call this after a reply has arrived, and before it is counted. */
-    synchronized void checkReply(long term) throws IOException {
+    public synchronized void checkReply(long term) throws IOException {
         if (term != electionTerm || ticker.read() - startNanos > timeout.toNanos()) {
             throw new IOException("A vote for term=" + term + " arrived after timeout=" + timeout);
         }

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * of a later term is applied, an attempt that has not appeared never will, and a new one is safe. No table of request
  * identifiers is needed. Thread-safe.
  */
-final class ProposalTracker {
+public final class ProposalTracker {
     private static final int MAX_PENDING_COUNT = 10_000;
     private static final long MAX_PENDING_BYTES = 128L << 20;
     private static final long NOT_IN_FLIGHT = -1;
@@ -37,7 +36,7 @@ final class ProposalTracker {
 
     /** Delivers an encoded entry to the leader. */
     @FunctionalInterface
-    interface Sender {
+    public interface Sender {
         /** Returns a future of true if the leader certainly did not append {@code entry}. */
         CompletableFuture<Boolean> sendEntry(byte[] entry);
     }
@@ -45,7 +44,7 @@ final class ProposalTracker {
     private static final class Proposal {
         final long sequence;
         final byte @Nullable [] payload;
-        final Timestamp startTime = Timestamp.currentTime();
+        final long startNanos = System.nanoTime();
         final CompletableFuture<AppliedEntry> result = new CompletableFuture<>();
         long inFlightTerm = NOT_IN_FLIGHT;
 
@@ -59,13 +58,13 @@ final class ProposalTracker {
         }
     }
 
-    ProposalTracker(String groupName, Duration timeout) {
+    public ProposalTracker(String groupName, Duration timeout) {
         this.groupName = groupName;
         this.timeout = timeout;
     }
 
     /** Queues {@code payload}, or a no-op if it is null, for the next {@link #sendQueued}. */
-    synchronized CompletableFuture<AppliedEntry> addProposal(byte @Nullable [] payload) {
+    public synchronized CompletableFuture<AppliedEntry> addProposal(byte @Nullable [] payload) {
         if (isClosed || pending.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
             return CompletableFuture.failedFuture(new LogUnavailableException("Log " + groupName
                     + (isClosed
@@ -78,13 +77,13 @@ final class ProposalTracker {
         return proposal.result;
     }
 
-    synchronized boolean hasQueued() {
+    public synchronized boolean hasQueued() {
         return pending.values().stream().anyMatch(proposal -> proposal.inFlightTerm == NOT_IN_FLIGHT);
     }
 
     /** Sends every proposal that is not in flight to the leader of {@code term}. */
     @SuppressWarnings("FutureReturnValueIgnored") // After a transport error the attempt stays in flight.
-    void sendQueued(long term, Sender sender) {
+    public void sendQueued(long term, Sender sender) {
         for (Proposal proposal : markInFlight(term)) {
             sender.sendEntry(Envelope.encodeEnvelope(proposerId, proposal.sequence, term, proposal.payload))
                     .thenAccept(isRefused -> {
@@ -96,7 +95,7 @@ final class ProposalTracker {
     }
 
     /** Reports the term of an applied entry. Returns whether it began a term, so that proposals may need sending. */
-    synchronized boolean advanceAppliedTerm(long term) {
+    public synchronized boolean advanceAppliedTerm(long term) {
         if (term <= appliedTerm) {
             return false;
         }
@@ -110,7 +109,7 @@ final class ProposalTracker {
     }
 
     /** Reports an applied entry, which may be another replica's. */
-    void completeProposal(Envelope envelope, AppliedEntry entry) {
+    public void completeProposal(Envelope envelope, AppliedEntry entry) {
         if (envelope.proposerId() == proposerId) {
             Proposal proposal = removeProposal(envelope.sequence());
             if (proposal != null) {
@@ -119,18 +118,18 @@ final class ProposalTracker {
         }
     }
 
-    void failExpired() {
+    public void failExpired() {
         failMatching(
-                proposal -> proposal.startTime.elapsedTimeMs() >= timeout.toMillis(),
+                proposal -> System.nanoTime() - proposal.startNanos >= timeout.toNanos(),
                 "no majority committed it within timeout=" + timeout);
     }
 
     /** Fails the attempts that a restored snapshot may contain, since this replica will not see them applied. */
-    void failInFlight() {
+    public void failInFlight() {
         failMatching(proposal -> proposal.inFlightTerm != NOT_IN_FLIGHT, "the replica restored a snapshot");
     }
 
-    void close() {
+    public void close() {
         synchronized (this) {
             isClosed = true;
         }

@@ -1,9 +1,7 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
-import io.gridshed.replication.raft.RestartRule.Bounds;
+import io.gridshed.replication.consensus.RestartRule.Bounds;
 import java.io.IOException;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a replica from contradicting what it may have promised before its start. Closed until it has bounds. */
@@ -24,13 +22,12 @@ public final class VoteFilter {
     }
 
     /** Checks a vote request in either direction; an outbound one includes this replica's vote for itself. */
-    public void checkVote(RequestVoteRequestProto request) throws IOException {
+    public void checkVote(VoteRequest request) throws IOException {
         Bounds current = getBounds();
-        // Ratis sends (0, 0) for an empty log, which sorts below every real entry, since terms start at 1.
-        TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+        LogPosition lastEntry = request.candidateLastEntry();
         if (lastEntry.compareTo(current.minimumEntry()) < 0
-                || (!request.getPreVote() && request.getCandidateTerm() <= current.minimumTerm())) {
-            throw new IOException("Vote refused after a restart: candidateTerm=" + request.getCandidateTerm()
+                || (!request.isPreVote() && request.candidateTerm() <= current.minimumTerm())) {
+            throw new IOException("Vote refused after a restart: candidateTerm=" + request.candidateTerm()
                     + ", candidateLastEntry=" + lastEntry + ", " + current);
         }
     }

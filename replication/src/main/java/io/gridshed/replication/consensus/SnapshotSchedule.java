@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import com.google.common.base.Ticker;
 import io.gridshed.replication.LogOptions;
@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Decides when a replica takes a snapshot, and which entries it then deletes. Thread-safe. */
-final class SnapshotSchedule {
+public final class SnapshotSchedule {
     /** A bulk load, such as an import, has ended when no entry of this size has come for {@link #BULK_LOAD_GAP}. */
     private static final int BULK_ENTRY_BYTES = 64 << 10;
 
@@ -22,13 +22,13 @@ final class SnapshotSchedule {
     private boolean isRequested;
     private boolean hasBulkLoadEnded;
 
-    SnapshotSchedule(LogOptions.Tuning tuning, Ticker ticker) {
+    public SnapshotSchedule(LogOptions.Tuning tuning, Ticker ticker) {
         this.tuning = tuning;
         this.ticker = ticker;
         lastBulkEntryNanos = ticker.read();
     }
 
-    synchronized void recordEntry(int sizeBytes) {
+    public synchronized void recordEntry(int sizeBytes) {
         entryCount++;
         entryBytes += sizeBytes;
         if (sizeBytes >= BULK_ENTRY_BYTES) {
@@ -36,12 +36,12 @@ final class SnapshotSchedule {
         }
     }
 
-    synchronized void requestSnapshot() {
+    public synchronized void requestSnapshot() {
         isRequested = true;
     }
 
     /** Makes a snapshot due if a bulk load has ended, which a restart would have to replay. Returns true once for it. */
-    synchronized boolean detectEndOfBulkLoad() {
+    public synchronized boolean detectEndOfBulkLoad() {
         if (hasBulkLoadEnded
                 || entryBytes < tuning.bulkLoadBytes()
                 || ticker.read() - lastBulkEntryNanos < BULK_LOAD_GAP.toNanos()) {
@@ -51,7 +51,7 @@ final class SnapshotSchedule {
         return true;
     }
 
-    synchronized boolean isDue() {
+    public synchronized boolean isDue() {
         return isRequested
                 || hasBulkLoadEnded
                 || entryCount >= tuning.snapshotEntryCount()
@@ -63,7 +63,7 @@ final class SnapshotSchedule {
      * written. Recent intervals stay, so that a follower slightly behind needs no snapshot. A bulk load does not: running
      * followers have it, and every start would read it.
      */
-    synchronized long startSnapshot(long previousIndex, long index) {
+    public synchronized long startSnapshot(long previousIndex, long index) {
         previousSnapshotIndexes.addLast(previousIndex);
         if (previousSnapshotIndexes.size() > tuning.retainedIntervalCount()) {
             previousSnapshotIndexes.removeFirst();
@@ -73,7 +73,7 @@ final class SnapshotSchedule {
         return purgeIndex;
     }
 
-    synchronized void resetInterval() {
+    public synchronized void resetInterval() {
         entryCount = 0;
         entryBytes = 0;
         isRequested = false;

@@ -1,18 +1,17 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** The last entry that the state machine has applied, and the futures that wait for later ones. Thread-safe. */
-final class AppliedPosition {
+public final class AppliedPosition {
     private final List<Waiter> waiters = new ArrayList<>();
-    private volatile TermIndex position = TermIndex.INITIAL_VALUE;
+    private volatile LogPosition position = LogPosition.EMPTY_LOG;
 
-    private record Waiter(TermIndex target, CompletableFuture<Long> appliedIndex) {}
+    private record Waiter(LogPosition target, CompletableFuture<Long> appliedIndex) {}
 
-    TermIndex getPosition() {
+    public LogPosition getPosition() {
         return position;
     }
 
@@ -20,9 +19,9 @@ final class AppliedPosition {
      * Returns a future of the applied index, which completes at an entry whose (term, index) is at least {@code target}.
      * If the target was never committed, the first entry of the next term qualifies. The caller cancels it on a timeout.
      */
-    synchronized CompletableFuture<Long> awaitPosition(TermIndex target) {
+    public synchronized CompletableFuture<Long> awaitPosition(LogPosition target) {
         if (position.compareTo(target) >= 0) {
-            return CompletableFuture.completedFuture(position.getIndex());
+            return CompletableFuture.completedFuture(position.index());
         }
         waiters.removeIf(waiter -> waiter.appliedIndex().isDone());
         var waiter = new Waiter(target, new CompletableFuture<>());
@@ -30,7 +29,7 @@ final class AppliedPosition {
         return waiter.appliedIndex();
     }
 
-    void advancePosition(TermIndex newPosition) {
+    public void advancePosition(LogPosition newPosition) {
         List<Waiter> reached;
         synchronized (this) {
             position = newPosition;
@@ -39,6 +38,6 @@ final class AppliedPosition {
                     .toList();
             waiters.removeIf(waiter -> newPosition.compareTo(waiter.target()) >= 0);
         }
-        reached.forEach(waiter -> waiter.appliedIndex().complete(newPosition.getIndex()));
+        reached.forEach(waiter -> waiter.appliedIndex().complete(newPosition.index()));
     }
 }

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Decides what a starting replica, whose disk may be old or empty, must assume that it promised before it stopped.
@@ -27,7 +26,7 @@ public final class RestartRule {
     public sealed interface Decision {}
 
     /** Upper bounds on the term and the entries that the replica may have forgotten. */
-    public record Bounds(long minimumTerm, TermIndex minimumEntry) implements Decision {}
+    public record Bounds(long minimumTerm, LogPosition minimumEntry) implements Decision {}
 
     /** The replies will suffice once these voters refuse appends up to {@code term}. */
     public record Fence(long term, List<String> nodeIds) implements Decision {}
@@ -47,7 +46,7 @@ public final class RestartRule {
             String nodeId, Map<String, ReplicaStatus> statuses, boolean haveOldElectionsEnded, long previousFenceTerm) {
         Collection<ReplicaStatus> replies = statuses.values();
         ReplicaStatus newest = replies.stream()
-                .max(Comparator.comparing(RatisTypes::getLastEntry).thenComparing(ReplicaStatus::getIsInitialized))
+                .max(Comparator.comparing(LogPosition::getLastEntry).thenComparing(ReplicaStatus::getIsInitialized))
                 .orElseThrow();
         if (replies.stream().noneMatch(ReplicaStatus::getIsInitialized)) {
             return new Wait("the directory is empty and no reachable peer has the group; "
@@ -57,7 +56,7 @@ public final class RestartRule {
         // The previous process took no part in later terms, and fencing them would depose each new leader.
         long fenceTerm = previousFenceTerm > 0 ? previousFenceTerm : term;
         boolean hasLeaderReplied = replies.stream().anyMatch(reply -> isLeader(reply, term));
-        for (List<LogPeer> voters : RatisTypes.getVoterSets(newest)) {
+        for (List<LogPeer> voters : Members.getVoterSets(newest)) {
             int majority = voters.size() / 2 + 1;
             List<String> silentIds = selectIds(voters, id -> !statuses.containsKey(id));
             List<String> emptyIds = selectIds(
@@ -85,7 +84,7 @@ public final class RestartRule {
                 return new Fence(fenceTerm, unfencedIds);
             }
         }
-        return new Bounds(term, RatisTypes.getLastEntry(newest));
+        return new Bounds(term, LogPosition.getLastEntry(newest));
     }
 
     /** The fields of a status are not read atomically, so the leader's identifier alone may be of an earlier term. */

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param term the entry is void unless the leader appended it in this term
  * @param hasPayload false for a no-op, which the state machine does not see
  */
-record Envelope(long proposerId, long sequence, long term, boolean hasPayload) {
+public record Envelope(long proposerId, long sequence, long term, boolean hasPayload) {
     private static final byte FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 + 3 * Long.BYTES;
 
-    static byte[] encodeEnvelope(long proposerId, long sequence, long term, byte @Nullable [] payload) {
+    public static byte[] encodeEnvelope(long proposerId, long sequence, long term, byte @Nullable [] payload) {
         ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + (payload == null ? 0 : payload.length))
                 .put(FORMAT_VERSION)
                 .putLong(proposerId)
@@ -28,7 +28,7 @@ record Envelope(long proposerId, long sequence, long term, boolean hasPayload) {
     }
 
     /** Reads the header and leaves {@code buffer} at the payload. */
-    static Envelope decodeEnvelope(ByteBuffer buffer) {
+    public static Envelope decodeEnvelope(ByteBuffer buffer) {
         byte formatVersion = buffer.get();
         checkState(formatVersion == FORMAT_VERSION, "Log entry has unsupported formatVersion=%s", formatVersion);
         return new Envelope(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0);

@@ -1,15 +1,15 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.consensus.RestartRule.Bounds;
+import io.gridshed.replication.consensus.RestartRule.Decision;
+import io.gridshed.replication.consensus.RestartRule.Fence;
+import io.gridshed.replication.consensus.RestartRule.Wait;
 import io.gridshed.replication.proto.ReplicaStatus;
-import io.gridshed.replication.raft.RestartRule.Bounds;
-import io.gridshed.replication.raft.RestartRule.Decision;
-import io.gridshed.replication.raft.RestartRule.Fence;
-import io.gridshed.replication.raft.RestartRule.Wait;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,8 +17,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 /** Node identifiers are letters, and the starting node is {@code a}. */
@@ -31,7 +29,7 @@ class RestartRuleTest {
                         createStatus("a", "abc", 5),
                         createStatus("b", "abc", 9),
                         createStatus("c", "abc", 7).setTerm(4)))
-                .isEqualTo(new Bounds(4, TermIndex.valueOf(2, 9)));
+                .isEqualTo(new Bounds(4, new LogPosition(2, 9)));
     }
 
     @Test
@@ -71,7 +69,7 @@ class RestartRuleTest {
         third.setFencedTerm(2);
         fourth.setFencedTerm(2).setTerm(3);
         assertThat(RestartRule.evaluateReplies("a", indexById(self, second, third, fourth), true, 2))
-                .isEqualTo(new Bounds(3, TermIndex.valueOf(2, 5)));
+                .isEqualTo(new Bounds(3, new LogPosition(2, 5)));
     }
 
     @Test
@@ -116,7 +114,7 @@ class RestartRuleTest {
         assertThatThrownBy(() -> filter.checkVote(createVote(9, 9, false))).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> filter.getMinimumLeaderTerm(0)).isInstanceOf(IOException.class);
 
-        filter.updateBounds(new Bounds(4, TermIndex.valueOf(2, 9)));
+        filter.updateBounds(new Bounds(4, new LogPosition(2, 9)));
 
         filter.checkVote(createVote(5, 9, false));
         filter.checkVote(createVote(4, 9, true));
@@ -126,12 +124,8 @@ class RestartRuleTest {
         assertThat(filter.getMinimumLeaderTerm(4)).isEqualTo(5);
     }
 
-    private static RequestVoteRequestProto createVote(long term, long lastIndex, boolean isPreVote) {
-        return RequestVoteRequestProto.newBuilder()
-                .setCandidateTerm(term)
-                .setCandidateLastEntry(TermIndex.valueOf(2, lastIndex).toProto())
-                .setPreVote(isPreVote)
-                .build();
+    private static VoteRequest createVote(long term, long lastIndex, boolean isPreVote) {
+        return new VoteRequest(term, new LogPosition(2, lastIndex), isPreVote);
     }
 
     private static ReplicaStatus.Builder createStatus(String nodeId, String voterIds, long lastIndex) {
@@ -141,8 +135,8 @@ class RestartRuleTest {
                 .setLastEntryTerm(2)
                 .setLastEntryIndex(lastIndex)
                 .setIsInitialized(true)
-                .addVoterSets(RatisTypes.toMemberList(voterIds.chars()
-                        .mapToObj(id -> new LogPeer(Character.toString(id), TestGroup.HOST, id, true))
+                .addVoterSets(Members.toMemberList(voterIds.chars()
+                        .mapToObj(id -> new LogPeer(Character.toString(id), "127.0.0.1", id, true))
                         .toList()));
     }
 

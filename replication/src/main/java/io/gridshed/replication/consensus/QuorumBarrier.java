@@ -1,4 +1,4 @@
-package io.gridshed.replication.raft;
+package io.gridshed.replication.consensus;
 
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A call joins the next round, never the running one, whose replies may predate the call. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the round's result.
-final class QuorumBarrier {
+public final class QuorumBarrier {
     /** Limits the rounds, and so the CPU time, that callers in a tight loop can cause. */
     private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
@@ -41,20 +39,20 @@ final class QuorumBarrier {
     private static final int FULL_ROUND_PERIOD = 16;
 
     private final LogOptions options;
-    private final LocalReplica replica;
-    private final PeerClient peers;
+    private final ReplicaView replica;
+    private final PeerCaller peers;
     private final AppliedPosition appliedPosition;
     private final ScheduledExecutorService executor;
     private @Nullable CompletableFuture<Long> nextRound;
     private boolean isRoundRunning;
     private final AtomicLong quorumReadCount = new AtomicLong();
     private volatile Set<String> majorityNodeIds = Set.of();
-    private volatile Timestamp roundStartTime = Timestamp.currentTime();
+    private volatile long roundStartNanos = System.nanoTime();
 
-    QuorumBarrier(
+    public QuorumBarrier(
             LogOptions options,
-            LocalReplica replica,
-            PeerClient peers,
+            ReplicaView replica,
+            PeerCaller peers,
             AppliedPosition appliedPosition,
             ScheduledExecutorService executor) {
         this.options = options;
@@ -64,7 +62,7 @@ final class QuorumBarrier {
         this.executor = executor;
     }
 
-    synchronized CompletableFuture<Long> awaitBarrier() {
+    public synchronized CompletableFuture<Long> awaitBarrier() {
         CompletableFuture<Long> round = nextRound;
         if (round == null) {
             round = new CompletableFuture<Long>().orTimeout(getTimeout().toMillis(), TimeUnit.MILLISECONDS);
@@ -81,7 +79,7 @@ final class QuorumBarrier {
     }
 
     private void scheduleNextRound() {
-        long elapsedNanos = roundStartTime.elapsedTime().toLong(TimeUnit.NANOSECONDS);
+        long elapsedNanos = System.nanoTime() - roundStartNanos;
         scheduleTask(this::startNextRound, MIN_ROUND_INTERVAL.minusNanos(elapsedNanos));
     }
 
@@ -91,7 +89,7 @@ final class QuorumBarrier {
             round = Objects.requireNonNull(nextRound);
             nextRound = null;
         }
-        roundStartTime = Timestamp.currentTime();
+        roundStartNanos = System.nanoTime();
         var hasMajority = new CompletableFuture<Boolean>();
         CompletableFuture.anyOf(round, hasMajority).whenComplete((_, _) -> releaseNextRound());
         attemptRound(round, hasMajority);
@@ -129,7 +127,7 @@ final class QuorumBarrier {
                 });
     }
 
-    private CompletableFuture<TermIndex> readQuorum(List<List<LogPeer>> voterSets) {
+    private CompletableFuture<LogPosition> readQuorum(List<List<LogPeer>> voterSets) {
         ReplicaStatus localStatus = replica.getStatus();
         if (!localStatus.getIsReady()) {
             return CompletableFuture.failedFuture(new LogUnavailableException("The replica is catching up"));
@@ -169,9 +167,9 @@ final class QuorumBarrier {
 
     /** Collects one round's replies. A replica that has not caught up since its start does not count. */
     private static final class Tally {
-        final CompletableFuture<TermIndex> highestEntry = new CompletableFuture<>();
+        final CompletableFuture<LogPosition> highestEntry = new CompletableFuture<>();
         private final List<List<LogPeer>> voterSets;
-        private final Map<String, TermIndex> lastEntries = new HashMap<>();
+        private final Map<String, LogPosition> lastEntries = new HashMap<>();
         private int outstandingCount;
 
         Tally(List<List<LogPeer>> voterSets, int replyCount) {
@@ -182,7 +180,7 @@ final class QuorumBarrier {
         synchronized void addStatus(@Nullable ReplicaStatus status) {
             outstandingCount--;
             if (status != null && status.getIsReady()) {
-                lastEntries.put(status.getNodeId(), RatisTypes.getLastEntry(status));
+                lastEntries.put(status.getNodeId(), LogPosition.getLastEntry(status));
             }
             if (voterSets.stream().allMatch(this::hasMajority)) {
                 highestEntry.complete(Collections.max(lastEntries.values()));

@@ -1,0 +1,5 @@
+/** The rules that Gridshed adds to Raft, which docs/replication.md describes. They use no Raft library. */
+@NullMarked
+package io.gridshed.replication.consensus;
+
+import org.jspecify.annotations.NullMarked;

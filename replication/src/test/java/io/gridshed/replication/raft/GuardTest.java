@@ -1,0 +1,167 @@
+package io.gridshed.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
+import io.gridshed.replication.consensus.ElectionDeadline;
+import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.RestartRule;
+import io.gridshed.replication.consensus.VoteFilter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The guards of node {@code n0}, around a server and a transport that grant every vote. */
+class GuardTest {
+    private static final long MINIMUM_TERM = 4;
+    private static final long MINIMUM_INDEX = 9;
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+    private ReplicaDirectory directory;
+    private InboundGuard inbound;
+    private OutboundGuard outbound;
+    private int forwardedCount;
+    private long nowNanos;
+    private Duration replyDelay = Duration.ZERO;
+
+    @BeforeEach
+    void createGuards(@TempDir Path root) throws IOException {
+        directory = new ReplicaDirectory(root, TestGroup.GROUP_NAME, "n0");
+        Files.createDirectories(directory.getSegmentDirectory());
+        var filter = new VoteFilter();
+        filter.updateBounds(new RestartRule.Bounds(MINIMUM_TERM, new LogPosition(2, MINIMUM_INDEX)));
+        var ticker = new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos;
+            }
+        };
+        inbound = new InboundGuard(
+                createFake(RaftServer.class),
+                filter,
+                new AppendSerializer(),
+                directory,
+                new SnapshotStore(directory.getGroupDirectory()),
+                () -> {});
+        outbound = new OutboundGuard(
+                createFake(RaftServerRpc.class), filter, new ElectionDeadline(ELECTION_TIMEOUT, ticker), directory);
+    }
+
+    @ParameterizedTest(name = "isInbound={0}")
+    @ValueSource(booleans = {true, false})
+    void refusesVoteForShortLogOrForgottenTerm(boolean isInbound) throws IOException {
+        RaftServerProtocol guard = isInbound ? inbound : outbound;
+
+        assertThatIOException().isThrownBy(() -> guard.requestVote(createVote(MINIMUM_TERM + 1, MINIMUM_INDEX - 1)));
+        assertThatIOException().isThrownBy(() -> guard.requestVote(createVote(MINIMUM_TERM, MINIMUM_INDEX)));
+
+        assertThat(forwardedCount).isZero();
+        assertThat(guard.requestVote(createValidVote()).getServerReply().getSuccess())
+                .isTrue();
+    }
+
+    @ParameterizedTest(name = "isInbound={0}")
+    @ValueSource(booleans = {true, false})
+    void countsNoVoteThatCannotBeSynced(boolean isInbound) throws IOException {
+        RaftServerProtocol guard = isInbound ? inbound : outbound;
+        Files.delete(directory.getSegmentDirectory());
+
+        assertThatIOException()
+                .isThrownBy(() -> guard.requestVote(createValidVote()))
+                .isInstanceOf(NoSuchFileException.class);
+    }
+
+    @Test
+    void countsNoVoteAfterTheElectionTimeout() {
+        replyDelay = ELECTION_TIMEOUT.plusNanos(1);
+
+        assertThatIOException()
+                .isThrownBy(() -> outbound.requestVote(createValidVote()))
+                .withMessageContaining("arrived after timeout");
+    }
+
+    @Test
+    void refusesRequestsForAnotherNode() {
+        RaftRpcRequestProto header = createHeader("n7");
+
+        assertThatIOException()
+                .isThrownBy(() -> inbound.requestVote(
+                        createValidVote().toBuilder().setServerRequest(header).build()))
+                .withMessageContaining("n7");
+        assertThatIOException()
+                .isThrownBy(() -> inbound.appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(header)
+                        .build()))
+                .withMessageContaining("n7");
+        assertThatIOException()
+                .isThrownBy(() -> inbound.installSnapshot(InstallSnapshotRequestProto.newBuilder()
+                        .setServerRequest(header)
+                        .build()))
+                .withMessageContaining("n7");
+    }
+
+    @Test
+    void refusesSnapshotFromLeaderOfEarlierTerm() {
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader("n0"))
+                .setLeaderTerm(MINIMUM_TERM - 1)
+                .build();
+
+        assertThatIOException()
+                .isThrownBy(() -> inbound.installSnapshot(request))
+                .withMessageContaining("is below minimumTerm");
+    }
+
+    private <T> T createFake(Class<T> type) {
+        return Reflection.newProxy(type, (_, method, _) -> {
+            if (method.getReturnType() == RaftPeerId.class) {
+                return RaftPeerId.valueOf("n0");
+            }
+            forwardedCount++;
+            nowNanos += replyDelay.toNanos();
+            return RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
+                    .build();
+        });
+    }
+
+    private static RequestVoteRequestProto createValidVote() {
+        return createVote(MINIMUM_TERM + 1, MINIMUM_INDEX);
+    }
+
+    private static RequestVoteRequestProto createVote(long term, long lastIndex) {
+        return RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader("n0"))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.valueOf(2, lastIndex).toProto())
+                .build();
+    }
+
+    private static RaftRpcRequestProto createHeader(String recipientId) {
+        return RaftRpcRequestProto.newBuilder()
+                .setReplyId(RaftPeerId.valueOf(recipientId).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME)))
+                .build();
+    }
+}
