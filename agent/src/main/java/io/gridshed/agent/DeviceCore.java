@@ -61,7 +61,7 @@ final class DeviceCore {
                 durable.optOutCounter(),
                 platform.readEnergyJoules(nowMillis),
                 nowMillis - bootMillis,
-                platform.readPowerWatts(nowMillis));
+                platform.hasMeter() ? platform.readPowerWatts(nowMillis) : DeviceStatus.UNKNOWN_POWER);
     }
 
     SyncRequest createSyncRequest(

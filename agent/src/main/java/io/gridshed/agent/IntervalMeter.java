@@ -70,7 +70,7 @@ final class IntervalMeter {
         while (getIntervalEndMillis() <= nowMillis) {
             accumulateUntil(Math.max(getIntervalEndMillis(), advancedUntilMillis), shadow);
             long endWattHours = roundToWattHours(platform.readEnergyJoules(advancedUntilMillis));
-            if (startWattHours != UNSET) {
+            if (startWattHours != UNSET && platform.hasMeter()) {
                 platform.appendReading(new Reading(
                         boundaryMillis - intervalMillis,
                         Math.clamp(endWattHours - startWattHours, Integer.MIN_VALUE, Integer.MAX_VALUE),

@@ -1,6 +1,7 @@
 package io.gridshed.agent.platform;
 
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceStatus;
 
 /**
  * The appliance and its meter. Times are the device's monotonic milliseconds, and never decrease from one call to the
@@ -22,5 +23,11 @@ public interface ApplianceControl {
      */
     long readEnergyJoules(long timeMillis);
 
+    /** Returns the present net consumption, or {@link DeviceStatus#UNKNOWN_POWER}. */
     int readPowerWatts(long nowMillis);
+
+    /** Returns false if the device knows neither its power nor its runtime. It then records no readings. */
+    default boolean hasMeter() {
+        return true;
+    }
 }

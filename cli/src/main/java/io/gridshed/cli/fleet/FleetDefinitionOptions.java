@@ -3,13 +3,16 @@ package io.gridshed.cli.fleet;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.Resources;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,14 +21,13 @@ import picocli.CommandLine.Option;
 final class FleetDefinitionOptions {
     private static final int DEFAULT_DEVICE_COUNT = 20_000;
     private static final int DEFAULT_FEEDERS_PER_REGION = 10;
-    private static final Map<String, Double> DEFAULT_TYPE_FRACTIONS =
-            Map.of("thermostat", 0.59, "water_heater", 0.3, "battery", 0.01, "ev_charger", 0.1);
+    private static final String DEFAULT_SCENARIO_RESOURCE = "field-hold.yaml";
 
     @Option(
             names = "--scenario",
             paramLabel = "FILE",
-            description = "Take the fleet, links and clocks from this file (default: physical appliances on ideal"
-                    + " links, in equal shares of the cluster's regions).")
+            description = "Take the fleet, links and clocks from this file (default: the fleet of field-hold.yaml"
+                    + " on ideal links, in equal shares of the cluster's regions).")
     private @Nullable Path scenarioFile;
 
     @Option(
@@ -44,7 +46,7 @@ final class FleetDefinitionOptions {
     private Map<String, String> valuesByKey = new LinkedHashMap<>();
 
     /** Reads the scenario, and checks that its devices fit the cluster. */
-    Scenario readScenario(ClusterConfig config) {
+    Scenario readScenario(ClusterConfig config) throws IOException {
         var overrides = new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey);
         Scenario scenario = scenarioFile == null
                 ? ScenarioFiles.resolveScenario(createDefaultDocument(config), overrides)
@@ -62,23 +64,21 @@ final class FleetDefinitionOptions {
         return scenario;
     }
 
-    private ObjectNode createDefaultDocument(ClusterConfig config) {
+    private ObjectNode createDefaultDocument(ClusterConfig config) throws IOException {
         int regionCount = config.getRegionNames().size();
-        ObjectNode document = Mappers.JSON
-                .createObjectNode()
-                .put("name", "fleet")
-                .put("duration_s", 1)
-                .put("seed", 1)
+        ObjectNode document = Mappers.YAML
+                .readValue(
+                        Resources.toByteArray(
+                                Resources.getResource(FleetDefinitionOptions.class, DEFAULT_SCENARIO_RESOURCE)),
+                        ObjectNode.class)
+                .remove(List.of("network", "clocks", "timeline"))
                 .put("device_count", requireNonNullElse(deviceCount, DEFAULT_DEVICE_COUNT))
                 .put("feeder_count", DEFAULT_FEEDERS_PER_REGION * regionCount);
-        document.putObject("telemetry")
-                .put("interval_s", config.readingIntervalS())
-                .put("history_h", 1);
+        document.withObject("/telemetry").put("interval_s", config.readingIntervalS());
+        document.withObject("/fleet").remove(List.of("region_fractions", "hot_feeders"));
         config.getRegionNames()
                 .forEach(
                         region -> document.withObject("/fleet/region_fractions").put(region, 1.0 / regionCount));
-        DEFAULT_TYPE_FRACTIONS.forEach((type, fraction) ->
-                document.withObject("/fleet/device_types/" + type).put("fraction", fraction));
         return document;
     }
 }

@@ -10,7 +10,8 @@ package io.gridshed.protocol.message;
  * @param energyJoules the meter's running total of net consumption, in watt-seconds; it falls during export
  * @param uptimeMillis the device's monotonic time since boot at which it read the meter. Mean power between two reports
  *     is the quotient of the differences, whatever the network delay. It falls after a reboot.
- * @param powerWatts the present net consumption
+ * @param powerWatts the present net consumption, or {@link #UNKNOWN_POWER}, under which {@code energyJoules} has no
+ *     meaning either
  */
 public record DeviceStatus(
         SequenceNumber appliedSequenceNumber,
@@ -20,9 +21,15 @@ public record DeviceStatus(
         long energyJoules,
         long uptimeMillis,
         int powerWatts) {
+    /** The power of a device that has no meter, or whose meter does not answer. It is never treated as 0. */
+    public static final int UNKNOWN_POWER = Integer.MIN_VALUE;
 
     public DeviceStatus {
         Limits.checkRange("optOutCounter", optOutCounter, 0, Integer.MAX_VALUE);
         Limits.checkTime("uptimeMillis", uptimeMillis);
+    }
+
+    public boolean hasPower() {
+        return powerWatts != UNKNOWN_POWER;
     }
 }

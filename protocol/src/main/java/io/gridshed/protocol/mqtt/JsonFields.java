@@ -69,6 +69,14 @@ record JsonFields(JsonNode object) {
         return hasField(name) ? getLong(name) : defaultValue;
     }
 
+    /** Returns the {@code long} that is nearest to a number, which may have a fraction. */
+    long getRoundedLong(String name) {
+        JsonNode field = getField(name, "a number", JsonNode::isNumber);
+        return field.isIntegralNumber() && field.canConvertToLong()
+                ? field.longValue()
+                : Math.round(field.doubleValue());
+    }
+
     int getInt(String name) {
         return getField(name, "a 32-bit integer", node -> node.canConvertToExactIntegral() && node.canConvertToInt())
                 .intValue();

@@ -24,19 +24,21 @@ final class UplinkJson {
                 .put("opt_out_counter", status.optOutCounter())
                 .put("energy_j", status.energyJoules())
                 .put("uptime_ms", status.uptimeMillis())
-                .put("power_w", status.powerWatts());
+                .put("power_w", status.hasPower() ? Integer.valueOf(status.powerWatts()) : null);
     }
 
-    /** The measurements have no default, because a missing measurement must not count as zero load. */
+    /** A missing {@code power_w} is unknown, and must not count as zero load. */
     static DeviceStatus decodeStatus(JsonFields json) {
         return new DeviceStatus(
                 new SequenceNumber(json.getLong("epoch"), json.getLong("index")),
                 json.getFlag("is_curtailing"),
                 json.getFlag("is_opted_out"),
                 json.getInt("opt_out_counter", 0),
-                json.getLong("energy_j"),
+                json.hasField("energy_j") ? json.getRoundedLong("energy_j") : 0,
                 json.getLong("uptime_ms"),
-                json.getInt("power_w"));
+                json.hasField("power_w")
+                        ? Math.clamp(json.getRoundedLong("power_w"), -Integer.MAX_VALUE, Integer.MAX_VALUE)
+                        : DeviceStatus.UNKNOWN_POWER);
     }
 
     static ObjectNode encodeSync(Uplink.Sync sync) {

@@ -21,6 +21,7 @@ final class PayloadCodes {
 
     static final int CURTAILING_FLAG = 1;
     static final int OPTED_OUT_FLAG = 2;
+    static final int POWER_UNKNOWN_FLAG = 4;
     static final int PRIMARY_FLAG = 1;
     static final int HEARTBEAT_FLAG = 2;
 

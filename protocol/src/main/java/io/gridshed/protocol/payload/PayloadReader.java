@@ -49,7 +49,7 @@ public final class PayloadReader {
                 readInt(input, "optOutCounter"),
                 input.readSignedLong(),
                 readTime(input, "uptimeMillis"),
-                input.readSignedInt("powerWatts"));
+                readPowerWatts(input, flags));
     }
 
     public static SyncRequest readSyncRequest(ByteReader input) {
@@ -103,6 +103,11 @@ public final class PayloadReader {
         } catch (IllegalArgumentException e) {
             throw new MalformedMessageException(e);
         }
+    }
+
+    private static int readPowerWatts(ByteReader input, int statusFlags) {
+        int powerWatts = input.readSignedInt("powerWatts");
+        return (statusFlags & PayloadCodes.POWER_UNKNOWN_FLAG) == 0 ? powerWatts : DeviceStatus.UNKNOWN_POWER;
     }
 
     private static SyncReply readCurrentReply(ByteReader input) {

@@ -40,11 +40,12 @@ public final class PayloadWriter {
     public static void writeDeviceStatus(ByteWriter output, DeviceStatus status) {
         writeSequenceNumber(output, status.appliedSequenceNumber());
         output.writeByte((status.isCurtailing() ? PayloadCodes.CURTAILING_FLAG : 0)
-                        | (status.isOptedOut() ? PayloadCodes.OPTED_OUT_FLAG : 0))
+                        | (status.isOptedOut() ? PayloadCodes.OPTED_OUT_FLAG : 0)
+                        | (status.hasPower() ? 0 : PayloadCodes.POWER_UNKNOWN_FLAG))
                 .writeVarint(status.optOutCounter())
                 .writeSigned(status.energyJoules())
                 .writeVarint(status.uptimeMillis())
-                .writeSigned(status.powerWatts());
+                .writeSigned(status.hasPower() ? status.powerWatts() : 0);
     }
 
     public static void writeSyncRequest(ByteWriter output, SyncRequest request) {

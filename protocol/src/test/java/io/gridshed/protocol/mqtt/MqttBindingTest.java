@@ -58,7 +58,7 @@ class MqttBindingTest {
     devices/d1/up/sync | {"epoch":1.5} | field epoch must be a 64-bit integer
     devices/d1/up/sync | {"epoch":1e400} | field epoch must be a 64-bit integer
     devices/d1/up/sync | {"epoch":-1,"index":1} | epoch=-1
-    devices/d1/up/confirm | {"epoch":1,"index":1,"energy_j":0,"uptime_ms":0} | field power_w is missing
+    devices/d1/up/confirm | {"epoch":1,"index":1,"uptime_ms":0,"power_w":"0"} | field power_w must be a number
     devices/d1/up/readings | {"interval_s":60,"first_interval_start_ms":0,"readings":[]} | readingCount=0
     devices/d1/up/readings | {"interval_s":60,"first_interval_start_ms":0,"readings":[{}]} | field energy_wh is missing
     devices/d1/up/readings | {"interval_s":60,"first_interval_start_ms":1,"readings":[{"energy_wh":1}]} | whole second

@@ -35,10 +35,12 @@ final class ObservationRecorder {
         if (core.getControl().isClockValid()) {
             long regionTimeMillis = core.getControl().getRegionTimeMillis();
             observations.recordContact(deviceIndex, regionTimeMillis);
-            observations.recordMeasurement(
-                    deviceIndex,
-                    PowerMeasurement.packMeasurement(regionTimeMillis, status.powerWatts(), status.isCurtailing()),
-                    appliedIndex);
+            if (status.hasPower()) {
+                observations.recordMeasurement(
+                        deviceIndex,
+                        PowerMeasurement.packMeasurement(regionTimeMillis, status.powerWatts(), status.isCurtailing()),
+                        appliedIndex);
+            }
         }
         digest.addDevice(observations, deviceIndex);
     }

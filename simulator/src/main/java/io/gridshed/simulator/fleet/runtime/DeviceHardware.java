@@ -43,7 +43,9 @@ abstract class DeviceHardware implements DevicePlatform {
     final long meterElapsedIntervals() {
         ReadingContext grid = context.readings();
         long startWattHours = 0;
-        for (int interval = 0; interval < grid.toInterval(context.loop().getNowMillis()); interval++) {
+        for (int interval = 0;
+                hasMeter() && interval < grid.toInterval(context.loop().getNowMillis());
+                interval++) {
             meter.advanceTo(grid.toStartMillis(interval + 1));
             long endWattHours = Math.round(meter.getAppliance().getReportedWattHours());
             readings.appendReading(new Reading(
@@ -81,6 +83,11 @@ abstract class DeviceHardware implements DevicePlatform {
     public final int readPowerWatts(long nowMillis) {
         advanceAppliance();
         return (int) Math.rint(meter.getAppliance().getReportedWatts());
+    }
+
+    @Override
+    public final boolean hasMeter() {
+        return meter.getAppliance().hasMeter();
     }
 
     @Override
