@@ -1,6 +1,7 @@
 package io.gridshed.core.device;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
@@ -12,6 +13,7 @@ import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.protocol.message.ComfortLimit;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +40,8 @@ public final class DeviceTable {
     private final IntColumn[] columns =
             Arrays.stream(DeviceField.values()).map(_ -> new IntColumn()).toArray(IntColumn[]::new);
     private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
+    private final Map<DeviceField, LabelIndex> labelIndexes =
+            new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
     private volatile int publishedCount;
 
     /** Includes devices that are added but not yet published. */
@@ -61,6 +65,10 @@ public final class DeviceTable {
     }
 
     public void setValue(DeviceField field, int deviceIndex, int value) {
+        LabelIndex labelIndex = labelIndexes.get(field);
+        if (labelIndex != null && getValue(field, deviceIndex) != value) {
+            labelIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value);
+        }
         columns[field.ordinal()].setValue(deviceIndex, value);
     }
 
@@ -95,6 +103,11 @@ public final class DeviceTable {
         return values.isEmpty()
                 ? new RoaringBitmap()
                 : findOwnedDevices(deviceIndex -> values.contains(getValue(field, deviceIndex)));
+    }
+
+    /** Returns, without a scan, the devices whose substation or feeder is one of {@code names}, owned or not. */
+    public RoaringBitmap findLabelledDevices(DeviceField field, Iterable<String> names) {
+        return requireNonNull(labelIndexes.get(field)).findDevices(findNameValues(field, names));
     }
 
     /** Scans the published devices. */
@@ -168,8 +181,9 @@ public final class DeviceTable {
 
     public void restoreColumnPage(ColumnPage page) {
         checkArgument(page.getFieldIndex() < columns.length, "Unknown field_index=%s", page.getFieldIndex());
+        DeviceField field = DeviceField.values()[page.getFieldIndex()];
         for (int offset = 0; offset < page.getValuesCount(); offset++) {
-            columns[page.getFieldIndex()].setValue(page.getFirstDeviceIndex() + offset, page.getValues(offset));
+            setValue(field, page.getFirstDeviceIndex() + offset, page.getValues(offset));
         }
     }
 

@@ -1,14 +1,13 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.Bitmaps;
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.proto.EventPhase;
-import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -17,12 +16,15 @@ import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The candidates for an event, grouped into strata by type, recent use and size. Immutable.
+ * The candidates for an event, grouped into strata by type, metering kind, recent use and size. Immutable.
+ *
+ * <p>The devices that other unfinished events have used are candidates whether they are available or not. They are
+ * compared with the unused members of their stratum, so the event can select them as soon as they become free.
  *
  * @param design has no order key yet
- * @param eligibleCount the devices that would be candidates if all were reporting
  */
-record CandidateSurvey(EventDesign design, Strata strata, DurationLimits durationLimits, int eligibleCount) {
+record CandidateSurvey(
+        EventDesign design, Strata strata, Holdout holdout, DurationLimits durationLimits, CandidateScan scan) {
     /** A class is split only if both parts have this many members, which keeps control groups large. */
     private static final int MINIMUM_SPLIT_COUNT = 1000;
 
@@ -32,96 +34,99 @@ record CandidateSurvey(EventDesign design, Strata strata, DurationLimits duratio
     private static final double SMALL_SIZE_FRACTION = 0.5;
     private static final int USAGE_LEVEL_COUNT = 64;
     private static final int SIZE_LEVEL_COUNT = 64;
-    private static final int CELLS_PER_TYPE = USAGE_LEVEL_COUNT * SIZE_LEVEL_COUNT;
+    private static final int CELLS_PER_CLASS = USAGE_LEVEL_COUNT * SIZE_LEVEL_COUNT;
+    /** Each device type has a metered and a runtime-only class. */
+    private static final int CLASS_COUNT = 2 * DeviceType.ALL.size();
 
-    /** Scans the region once. Its cost is linear in the number of eligible devices. */
-    static CandidateSurvey takeSurvey(RegionState state, DeviceReports reports, EventSpec spec) {
-        RoaringBitmap eligible = state.findEligibleDevices(spec, reports.nowMillis());
-        var heldByOthers = new RoaringBitmap();
-        for (RegionEvent other : findUnfinishedEvents(state, spec)) {
-            // What another event released is still rebounding, and has no comparable control device.
-            eligible.andNot(RoaringBitmap.andNot(other.selectedDevices(), other.assignedDevices()));
-            heldByOthers.or(other.assignedDevices());
-        }
-        var histogram = new Histogram(reports, heldByOthers, eligible.isEmpty() ? 0 : eligible.last() + 1);
-        eligible.forEach((int deviceIndex) -> histogram.addDevice(deviceIndex));
-        EventDesign design = histogram.createDesign();
+    /**
+     * Groups the candidates of {@code scan}, in time linear in their number.
+     *
+     * @param minimumUnusedCount a class with fewer devices that could be controls is left out
+     */
+    static CandidateSurvey takeSurvey(
+            RegionState state, DeviceReports reports, CandidateScan scan, long holdoutKey, int minimumUnusedCount) {
+        EventDesign design = new Histogram(reports, scan).createDesign(minimumUnusedCount);
         Strata strata = Strata.fromDesign(design);
-        return new CandidateSurvey(design, strata, new DurationLimits(state, strata), eligible.getCardinality());
+        Holdout holdout = Holdout.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
+        return new CandidateSurvey(
+                design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(),
+                strata,
+                holdout,
+                new DurationLimits(state, strata),
+                scan);
     }
 
-    /** Returns the events other than {@code spec}'s that may still hold devices. */
-    static List<RegionEvent> findUnfinishedEvents(RegionState state, EventSpec spec) {
-        return state.getEvents().stream()
-                .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                .filter(event -> !event.getEventId().equals(spec.getEventId()))
-                .toList();
-    }
-
-    /** Counts devices in cells of (type, usage level, size level). A stratum is a union of cells. */
+    /** Counts devices in cells of (class, usage level, size level). A stratum is a union of cells of one class. */
     private static final class Histogram {
         private final DeviceReports reports;
-        private final RoaringBitmap heldByOthers;
-        private final int[] deviceCounts = new int[DeviceType.ALL.size() * CELLS_PER_TYPE];
-        private final int[] uncurtailedCounts = new int[deviceCounts.length];
+        private final int[] deviceCounts = new int[CLASS_COUNT * CELLS_PER_CLASS];
+        private final int[] unusedCounts = new int[deviceCounts.length];
         private final long[] controllableWatts = new long[deviceCounts.length];
         private final long[] totalRatedWatts = new long[deviceCounts.length];
+        private final int[] deviceIndexes;
+        /** Parallel to {@link #deviceIndexes}. */
+        private final char[] deviceCells;
 
-        /** The cell index plus 1, or 0 for a device that is no candidate. */
-        private final short[] cellCodes;
-
-        Histogram(DeviceReports reports, RoaringBitmap heldByOthers, int deviceCount) {
+        Histogram(DeviceReports reports, CandidateScan scan) {
             this.reports = reports;
-            this.heldByOthers = heldByOthers;
-            cellCodes = new short[deviceCount];
+            deviceIndexes = scan.candidates().toArray();
+            deviceCells = new char[deviceIndexes.length];
+            for (int i = 0; i < deviceIndexes.length; i++) {
+                deviceCells[i] =
+                        (char) addDevice(deviceIndexes[i], scan.useCounts().getCount(deviceIndexes[i]));
+            }
         }
 
-        void addDevice(int deviceIndex) {
-            long measurement = reports.observations().getMeasurement(deviceIndex);
-            if (!reports.isRecent(measurement)) {
-                return;
-            }
-            DeviceType type = reports.registry().getDeviceType(deviceIndex);
-            int ratedWatts = reports.registry().getRatedWatts(deviceIndex);
-            boolean isHeld = heldByOthers.contains(deviceIndex);
-            // Counting a running event would put its devices in a stratum without uncurtailed members.
-            int eventCount = reports.registry().getSeasonEventCount(deviceIndex) - (isHeld ? 1 : 0);
-            int cell = type.ordinal() * CELLS_PER_TYPE
+        /** Returns the cell of a device that {@code useCount} unfinished events have used. */
+        private int addDevice(int deviceIndex, int useCount) {
+            DeviceRegistry registry = reports.registry();
+            DeviceType type = registry.getDeviceType(deviceIndex);
+            int ratedWatts = registry.getRatedWatts(deviceIndex);
+            // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is
+            // overstated.
+            boolean isEstimated = registry.getMeteringKind(deviceIndex) == MeteringKind.RUNTIME;
+            // Counting an unfinished event would put its devices in a stratum without controls.
+            int eventCount = registry.getSeasonEventCount(deviceIndex) - useCount;
+            int cell = (2 * type.ordinal() + (isEstimated ? 1 : 0)) * CELLS_PER_CLASS
                     + Math.clamp(eventCount, 0, USAGE_LEVEL_COUNT - 1) * SIZE_LEVEL_COUNT
-                    + getSizeLevel(ratedWatts);
-            cellCodes[deviceIndex] = (short) (cell + 1);
+                    + (isEstimated ? 0 : getSizeLevel(ratedWatts));
             deviceCounts[cell]++;
             totalRatedWatts[cell] += ratedWatts;
-            if (!isHeld) {
-                uncurtailedCounts[cell]++;
+            if (useCount == 0) {
+                unusedCounts[cell]++;
                 controllableWatts[cell] += DeviceReports.getControllableWatts(
-                        type, ratedWatts, PowerMeasurement.getPowerWatts(measurement));
+                        type, ratedWatts, PowerMeasurement.getPowerWatts(reports.getMeasurement(deviceIndex)));
             }
+            return cell;
         }
 
-        EventDesign createDesign() {
+        EventDesign createDesign(int minimumUnusedCount) {
             var design = EventDesign.newBuilder().setSurveyMillis(reports.nowMillis());
-            var stratumCodes = new byte[deviceCounts.length + 1];
-            for (DeviceType type : DeviceType.ALL) {
-                int[] typeCells = IntStream.range(
-                                type.ordinal() * CELLS_PER_TYPE, (type.ordinal() + 1) * CELLS_PER_TYPE)
+            var stratumCodes = new byte[deviceCounts.length];
+            for (int classIndex = 0; classIndex < CLASS_COUNT; classIndex++) {
+                int[] classCells = IntStream.range(classIndex * CELLS_PER_CLASS, (classIndex + 1) * CELLS_PER_CLASS)
                         .filter(cell -> deviceCounts[cell] > 0)
                         .toArray();
+                if (sumCells(unusedCounts, classCells) < minimumUnusedCount) {
+                    continue;
+                }
                 List<int[]> usageClasses =
-                        splitCells(typeCells, cell -> cell % CELLS_PER_TYPE / SIZE_LEVEL_COUNT, LEAST_USED_FRACTION);
+                        splitCells(classCells, cell -> cell % CELLS_PER_CLASS / SIZE_LEVEL_COUNT, LEAST_USED_FRACTION);
                 for (int usageClass = 0; usageClass < usageClasses.size(); usageClass++) {
                     List<int[]> sizeClasses = splitCells(
                             usageClasses.get(usageClass), cell -> cell % SIZE_LEVEL_COUNT, SMALL_SIZE_FRACTION);
                     for (int sizeClass = 0; sizeClass < sizeClasses.size(); sizeClass++) {
                         int[] cells = sizeClasses.get(sizeClass);
                         design.addStrata(StratumDesign.newBuilder()
-                                .setDeviceType(type.name())
+                                .setDeviceType(
+                                        DeviceType.ALL.get(classIndex / 2).name())
+                                .setIsEstimated(classIndex % 2 == 1)
                                 .setIsRecentlyUsed(usageClass > 0)
                                 .setIsLargeSizeClass(sizeClass > 0)
                                 .setRatedWatts(getMean(totalRatedWatts, deviceCounts, cells))
-                                .setControllableWatts(getMean(controllableWatts, uncurtailedCounts, cells)));
+                                .setControllableWatts(getMean(controllableWatts, unusedCounts, cells)));
                         for (int cell : cells) {
-                            stratumCodes[cell + 1] = (byte) design.getStrataCount();
+                            stratumCodes[cell] = (byte) design.getStrataCount();
                         }
                     }
                 }
@@ -133,9 +138,9 @@ record CandidateSurvey(EventDesign design, Strata strata, DurationLimits duratio
         }
 
         private RoaringBitmap createBitPlane(byte[] stratumCodes, int bit) {
-            var words = new long[Math.ceilDiv(cellCodes.length, Long.SIZE)];
-            for (int deviceIndex = 0; deviceIndex < cellCodes.length; deviceIndex++) {
-                words[deviceIndex >>> 6] |= (long) (stratumCodes[cellCodes[deviceIndex]] >> bit & 1) << deviceIndex;
+            var words = new long[deviceIndexes[deviceIndexes.length - 1] / Long.SIZE + 1];
+            for (int i = 0; i < deviceIndexes.length; i++) {
+                words[deviceIndexes[i] >>> 6] |= (long) (stratumCodes[deviceCells[i]] >> bit & 1) << deviceIndexes[i];
             }
             return BitSetUtil.bitmapOf(words);
         }

@@ -18,7 +18,7 @@ final class CapacityQuotes {
 
     private CapacityQuotes() {}
 
-    static CapacityQuote createQuote(
+    static CapacityQuote.Builder createQuote(
             EventSpec spec,
             CandidateSurvey survey,
             SupplyCurve supply,
@@ -26,7 +26,6 @@ final class CapacityQuotes {
             DispatchSettings settings) {
         List<SupplyPoint> points = supply.samplePoints(SUPPLY_POINTS_PER_TIER);
         var quote = CapacityQuote.newBuilder()
-                .setCandidateCount(survey.strata().getCandidates().getCardinality())
                 .setDispatchableCount(points.getLast().getDeviceCount())
                 .setCapacityWatts(supply.getCapacityWatts())
                 .addAllSupplyCurve(points);
@@ -57,8 +56,7 @@ final class CapacityQuotes {
             quote.addHourlyCapacityWatts(Math.max(0, Stats.meanOf(hour)));
         }
         return quote.setSustainedCapacityWatts(computeSustainedWatts(periodWatts))
-                .setUnmeasuredFraction(unmeasuredWatts / Math.max(1, totalControllableWatts))
-                .build();
+                .setUnmeasuredFraction(unmeasuredWatts / Math.max(1, totalControllableWatts));
     }
 
     /**

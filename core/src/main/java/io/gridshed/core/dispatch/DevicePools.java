@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
  * The devices that one round may add or release. Within a stratum both are taken along the keyed order, so additions
  * are a random sample and the devices curtailed longest are released first.
  *
- * @param unused available, and never selected by this event
+ * @param unused available, and never selected by this event; includes the holdouts
  * @param reusable available, released by this event and allowed to start again
  * @param releasable assigned, reachable and past their minimum on time
  * @param rotating assigned, and to be released now because of their program's duration limit
@@ -21,35 +21,36 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record DevicePools(
         Strata strata,
+        Availability availability,
         RoaringBitmap unused,
         RoaringBitmap reusable,
         RoaringBitmap releasable,
         RoaringBitmap rotating,
         RoaringBitmap selected) {
-    /**
-     * @param heldByOthers devices that overlapping events selected; those in {@code unused} cannot serve as controls
-     * @param responses parallel to the strata
-     */
-    SupplyCurve createSupplyCurve(RoaringBitmap heldByOthers, List<StratumResponse> responses) {
-        RoaringBitmap displaceable = RoaringBitmap.and(unused, heldByOthers);
+    /** Returns the pools of an event that has selected no device. */
+    static DevicePools createInitialPools(Strata strata, Availability availability) {
+        var none = new RoaringBitmap();
+        return new DevicePools(strata, availability, availability.eligible(), none, none, none, none);
+    }
+
+    /** @param responses parallel to the strata */
+    SupplyCurve createSupplyCurve(List<StratumResponse> responses) {
+        RoaringBitmap heldOut = RoaringBitmap.and(unused, availability.heldOut());
+        RoaringBitmap reserve = RoaringBitmap.and(unused, availability.reserve());
         var supplies = new ArrayList<StratumSupply>();
         for (int i = 0; i < strata.getStratumCount(); i++) {
             RoaringBitmap members = strata.getMembers(i);
-            int unusedCount = RoaringBitmap.andCardinality(members, unused);
-            int controlCount = unusedCount - RoaringBitmap.andCardinality(members, displaceable);
-            // Displaceable devices lie evenly along the order, so the tail must be longer to hold enough controls.
-            long minimumControlCount = SupplyCurve.getHoldoutCount(members.getCardinality());
-            int holdoutCount = (int)
-                    Math.min(unusedCount, Math.ceilDiv(minimumControlCount * unusedCount, Math.max(1, controlCount)));
+            int holdoutCount = RoaringBitmap.andCardinality(members, heldOut);
             supplies.add(new StratumSupply(
                     RoaringBitmap.andCardinality(members, selected),
-                    unusedCount - holdoutCount,
+                    RoaringBitmap.andCardinality(members, unused) - holdoutCount,
                     RoaringBitmap.andCardinality(members, reusable),
                     holdoutCount,
+                    RoaringBitmap.andCardinality(members, reserve),
                     responses.get(i).additionWatts(),
                     strata.isRecentlyUsed(i)));
         }
-        return new SupplyCurve(supplies);
+        return new SupplyCurve(supplies, availability.isProvisional());
     }
 
     int countRotating(int stratumIndex) {
@@ -61,8 +62,17 @@ record DevicePools(
     }
 
     RoaringBitmap takeAdditions(EventIndex index, Allocation allocation) {
+        RoaringBitmap ordinary = RoaringBitmap.andNot(unused, availability.heldOut());
+        var ordinaryCounts = new int[strata.getStratumCount()];
+        var reserveCounts = new int[ordinaryCounts.length];
+        for (int i = 0; i < ordinaryCounts.length; i++) {
+            ordinaryCounts[i] = Math.min(
+                    allocation.unusedCounts()[i], RoaringBitmap.andCardinality(strata.getMembers(i), ordinary));
+            reserveCounts[i] = allocation.unusedCounts()[i] - ordinaryCounts[i];
+        }
         return RoaringBitmap.or(
-                takeDevices(index, unused, allocation.unusedCounts()),
+                takeDevices(index, ordinary, ordinaryCounts),
+                takeDevices(index, RoaringBitmap.and(unused, availability.reserve()), reserveCounts),
                 takeDevices(index, reusable, allocation.reusedCounts()));
     }
 

@@ -1,27 +1,41 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.Lists;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventDesigns;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Per-device views of one event's design and history, in 14 bytes per device. It is derived from the log alone, so a
+ * Per-device views of one event's design and history, in 15 to 50 bytes per candidate. It is derived from the log alone, so a
  * new leader rebuilds it. Not thread-safe.
  */
 final class EventIndex {
+    /** Up to this many device indexes per candidate, a device's slot is its index. */
+    private static final int DENSE_SLOTS_PER_CANDIDATE = 4;
+
     private final EventDesign design;
     private final Strata strata;
     private final List<KeyedOrder> orders;
+    private final Holdout holdout;
+    private final OverlapIndex.FinishedOverlap finishedOverlap;
+    /** The candidates in ascending order, or null if slots are device indexes. */
+    private final int @Nullable [] sparseCandidates;
 
     // The first round needs none of the per-device arrays, so the first indexChanges allocates them.
-    private byte[] stratumIndexes = {};
+    private char[] stratumIndexes = {};
     private int[] lastChangeIndexes = {};
     private byte[] startCounts = {};
 
@@ -32,13 +46,37 @@ final class EventIndex {
     private int indexedChangeCount;
 
     EventIndex(EventDesign design, Strata strata, long creationLogIndex) {
+        this(design, strata, creationLogIndex, List.of());
+    }
+
+    private EventIndex(EventDesign design, Strata strata, long creationLogIndex, List<KeyedOrder> knownOrders) {
         this.creationLogIndex = creationLogIndex;
         this.design = design;
         this.strata = strata;
+        holdout = Holdout.fromDesign(design);
+        finishedOverlap = new OverlapIndex.FinishedOverlap();
+        RoaringBitmap candidates = strata.getCandidates();
+        boolean isDense =
+                !candidates.isEmpty() && candidates.getCardinality() > candidates.last() / DENSE_SLOTS_PER_CANDIDATE;
+        sparseCandidates = isDense ? null : candidates.toArray();
         orders = IntStream.range(0, strata.getStratumCount())
-                .mapToObj(stratumIndex ->
-                        new KeyedOrder(strata.getMembers(stratumIndex), design.getOrderKey(), stratumIndex))
+                .mapToObj(i -> i < knownOrders.size()
+                        ? knownOrders.get(i)
+                        : new KeyedOrder(strata.getMembers(i), design.getOrderKey(), i))
                 .toList();
+    }
+
+    /** Returns the index that results if a round commits {@code lateDesign}. It has taken in no change yet. */
+    EventIndex appendStrata(EventDesign lateDesign) {
+        EventDesign extended = EventDesigns.appendStrata(design, lateDesign, 0);
+        return new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex, orders);
+    }
+
+    /** Returns whether this indexes {@code committed}, and not the design of a round that was never applied. */
+    boolean matchesDesign(EventDesign committed) {
+        return design.getOrderKey() == committed.getOrderKey()
+                && Lists.transform(design.getLateSurveysList(), LateSurvey::getStratumBitPlanesList)
+                        .equals(Lists.transform(committed.getLateSurveysList(), LateSurvey::getStratumBitPlanesList));
     }
 
     /** Takes in the changes of {@code event}, which must have selected a device, that are new since the last call. */
@@ -50,33 +88,42 @@ final class EventIndex {
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             change.addedDevices().forEach((int deviceIndex) -> {
-                lastChangeIndexes[deviceIndex] = indexedChangeCount;
-                if (startCounts[deviceIndex]++ == 0) {
+                lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount;
+                if (startCounts[getSlot(deviceIndex)]++ == 0) {
                     long limitMillis = limitMillisByProgram.computeIfAbsent(
                             state.getRegistry().getProgram(deviceIndex),
                             name -> state.getProgram(name).getMaxEventDurationMillis());
-                    rotationSeconds[deviceIndex] = getRotationSeconds(
+                    rotationSeconds[getSlot(deviceIndex)] = getRotationSeconds(
                             deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
                 }
             });
-            change.releasedDevices().forEach((int deviceIndex) -> lastChangeIndexes[deviceIndex] = indexedChangeCount);
+            change.releasedDevices()
+                    .forEach((int deviceIndex) -> lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount);
         }
     }
 
-    /** Returns, for each stratum, the last devices of its order that are not {@code touched}, as many as it must hold out. */
-    RoaringBitmap findMinimumHoldout(RoaringBitmap touched) {
-        var holdout = new RoaringBitmap();
-        for (KeyedOrder order : orders) {
-            int remainingCount = SupplyCurve.getHoldoutCount(order.getDeviceCount());
-            for (int position = order.getDeviceCount() - 1; position >= 0 && remainingCount > 0; position--) {
-                int deviceIndex = order.getDeviceIndex(position);
-                if (!touched.contains(deviceIndex)) {
-                    holdout.add(deviceIndex);
-                    remainingCount--;
-                }
-            }
+    /** Returns a candidate's position in per-device arrays, whose length is proportional to the number of candidates. */
+    int getSlot(int deviceIndex) {
+        return sparseCandidates == null ? deviceIndex : Arrays.binarySearch(sparseCandidates, deviceIndex);
+    }
+
+    /** Returns a set in which a candidate's slot is set if it is among {@code devices}. */
+    BitSet toSlots(RoaringBitmap devices) {
+        if (sparseCandidates == null) {
+            return BitSetUtil.bitsetOf(devices);
         }
+        var slots = new BitSet(sparseCandidates.length);
+        RoaringBitmap.and(devices, strata.getCandidates())
+                .forEach((int deviceIndex) -> slots.set(getSlot(deviceIndex)));
+        return slots;
+    }
+
+    Holdout getHoldout() {
         return holdout;
+    }
+
+    OverlapIndex.FinishedOverlap getFinishedOverlap() {
+        return finishedOverlap;
     }
 
     long getCreationLogIndex() {
@@ -97,31 +144,31 @@ final class EventIndex {
 
     /** Returns the index in the event's changes of the last one that added or released a selected device. */
     int getLastChangeIndex(int deviceIndex) {
-        return lastChangeIndexes[deviceIndex];
+        return lastChangeIndexes[getSlot(deviceIndex)];
     }
 
     int getStratumIndex(int deviceIndex) {
-        return stratumIndexes[deviceIndex];
+        return stratumIndexes[getSlot(deviceIndex)];
     }
 
     int getStartCount(int deviceIndex) {
-        return startCounts[deviceIndex];
+        return startCounts[getSlot(deviceIndex)];
     }
 
     /** Returns whether a selected device is so close to its program's duration limit that it should be replaced. */
     boolean isRotationDue(int deviceIndex, long nowMillis) {
-        return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[deviceIndex];
+        return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[getSlot(deviceIndex)];
     }
 
     private void allocateArrays() {
-        int deviceCount = strata.getCandidates().last() + 1;
-        stratumIndexes = new byte[deviceCount];
-        lastChangeIndexes = new int[deviceCount];
-        startCounts = new byte[deviceCount];
-        rotationSeconds = new int[deviceCount];
+        int slotCount = sparseCandidates == null ? strata.getCandidates().last() + 1 : sparseCandidates.length;
+        stratumIndexes = new char[slotCount];
+        lastChangeIndexes = new int[slotCount];
+        startCounts = new byte[slotCount];
+        rotationSeconds = new int[slotCount];
         for (int i = 0; i < strata.getStratumCount(); i++) {
-            byte stratumIndex = (byte) i;
-            strata.getMembers(i).forEach((int deviceIndex) -> stratumIndexes[deviceIndex] = stratumIndex);
+            char stratumIndex = (char) i;
+            strata.getMembers(i).forEach((int deviceIndex) -> stratumIndexes[getSlot(deviceIndex)] = stratumIndex);
         }
     }
 

@@ -10,8 +10,8 @@ import io.gridshed.core.region.proto.AssignmentCause;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /** Reads the devices' reports for one round of an event that has selected devices. */
 final class EventSampler {
@@ -27,7 +27,8 @@ final class EventSampler {
     private final EventIndex index;
     private final DeviceReports reports;
     private final DispatchSettings settings;
-    private final BitSet reportingDevices = new BitSet();
+    private final RoaringBitmapWriter<RoaringBitmap> reportingDevices =
+            RoaringBitmapWriter.writer().constantMemory().get();
 
     EventSampler(RegionEvent event, EventIndex index, DeviceReports reports, DispatchSettings settings) {
         this.event = event;
@@ -43,26 +44,29 @@ final class EventSampler {
                 .mapToObj(
                         i -> new StratumSample(strata.getDeviceType(i), reports, this::getLeaseExpiryMillis, settings))
                 .toList();
-        BitSet assigned = BitSetUtil.bitsetOf(event.assignedDevices());
-        BitSet selected = BitSetUtil.bitsetOf(event.selectedDevices());
-        BitSet excluded = BitSetUtil.bitsetOf(selectedByOthers);
-        BitSet initialCohort = BitSetUtil.bitsetOf(findInitialCohort());
+        BitSet assigned = index.toSlots(event.assignedDevices());
+        BitSet selected = index.toSlots(event.selectedDevices());
+        BitSet excluded = index.toSlots(selectedByOthers);
+        BitSet initialCohort = index.toSlots(findInitialCohort());
         long initialBeginMillis = getInitialBeginMillis();
         // One pass in index order reads the observations sequentially. A pass per stratum and arm misses the cache.
         strata.getCandidates().forEach((int deviceIndex) -> {
+            int slot = index.getSlot(deviceIndex);
             StratumSample sample = samples.get(index.getStratumIndex(deviceIndex));
-            reportingDevices.set(deviceIndex, reports.isReporting(deviceIndex));
-            if (assigned.get(deviceIndex)) {
+            if (reports.isReporting(deviceIndex)) {
+                reportingDevices.add(deviceIndex);
+            }
+            if (assigned.get(slot)) {
                 AssignmentChange change = getLastChange(deviceIndex);
                 sample.addAssignedDevice(deviceIndex, change, getEffectiveMillis(change));
-            } else if (excluded.get(deviceIndex)) {
+            } else if (excluded.get(slot)) {
                 return;
-            } else if (selected.get(deviceIndex)) {
+            } else if (selected.get(slot)) {
                 sample.addReleasedDevice(deviceIndex, getLastChange(deviceIndex));
             } else {
                 sample.addControlDevice(deviceIndex);
             }
-            if (initialCohort.get(deviceIndex)) {
+            if (initialCohort.get(slot)) {
                 sample.addInitialCohortDevice(
                         deviceIndex, initialBeginMillis, index.isRotationDue(deviceIndex, reports.nowMillis()));
             }
@@ -92,14 +96,12 @@ final class EventSampler {
     /**
      * Call after {@link #sampleStrata}.
      *
-     * @param permitted the devices that the event may hold now
      * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
      */
-    DevicePools findPools(RoaringBitmap permitted, RoaringBitmap overdue) {
+    DevicePools findPools(Availability availability, RoaringBitmap overdue) {
 
-        RoaringBitmap reporting = BitSetUtil.bitmapOf(reportingDevices);
-        RoaringBitmap available = RoaringBitmap.and(reporting, permitted);
-        available.andNot(event.assignedDevices());
+        RoaringBitmap reporting = reportingDevices.get();
+        RoaringBitmap available = RoaringBitmap.and(reporting, availability.eligible());
 
         RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
         releasable.andNot(overdue);
@@ -128,6 +130,7 @@ final class EventSampler {
                                 nowMillis + settings.minimumOnTime().toMillis()));
         return new DevicePools(
                 index.getStrata(),
+                availability,
                 RoaringBitmap.andNot(available, event.selectedDevices()),
                 reusable,
                 releasable,

@@ -12,9 +12,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -30,8 +28,7 @@ public final class RoundPlanner {
     private final RegionState state;
     private final DeviceObservations observations;
     private final DispatchSettings settings;
-    private final SurveyCache surveys;
-    private final Map<String, EventIndex> indexesByEventId = new ConcurrentHashMap<>();
+    private final DeviceSelector selector;
 
     /** The devices that an event could use, and those of them that are reporting. */
     public record SurveyCounts(int eligibleCount, int reportingCount) {}
@@ -44,44 +41,47 @@ public final class RoundPlanner {
      *     otherwise add to the shed when the devices return.
      */
     private record Situation(
-            EventIndex index,
+            DeviceSelector.Selection selection,
             DevicePools pools,
             SupplyCurve supply,
             List<StratumSample> samples,
             List<StratumResponse> responses,
             Optional<ShedEstimate> estimate,
             List<ResponseSample> responseSamples,
-            RoaringBitmap withdrawn) {}
+            RoaringBitmap withdrawn) {
+        EventIndex index() {
+            return selection.index();
+        }
+    }
 
     public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
 
         this.state = state;
         this.observations = observations;
         this.settings = settings;
-        surveys = new SurveyCache(state);
+        selector = new DeviceSelector(state, settings);
     }
 
     /** Returns what the region could deliver for {@code spec} if it began now. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
-        CandidateSurvey survey = surveys.getSurvey(getReports(nowMillis), spec);
-        var curves = new ResponseCurves(state.getEvents());
-        SupplyCurve supply = createInitialPools(survey, new RoaringBitmap())
-                .createSupplyCurve(
-                        findSelectedByOthers(spec, nowMillis), createPriors(survey.design(), survey.strata(), curves));
-        return CapacityQuotes.createQuote(spec, survey, supply, curves, settings);
+        DeviceReports reports = getReports(nowMillis);
+        CandidateSurvey survey = selector.getSurvey(spec, reports);
+        Availability availability = selector.findAvailability(spec, survey, nowMillis);
+        ResponseCurves curves = createCurves();
+        SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
+                .createSupplyCurve(createPriors(survey.design(), survey.strata(), curves));
+        return CapacityQuotes.createQuote(spec, survey, supply, curves, settings)
+                .setCandidateCount(availability.eligible().getCardinality())
+                .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis))
+                .build();
     }
 
     /**
      * Surveys the whole region ahead of a request, so that its quote and first round need no scan.
      */
     public SurveyCounts refreshSurvey(long nowMillis) {
-        CandidateSurvey survey = surveys.refreshSurvey(getReports(nowMillis), EventSpec.getDefaultInstance());
-        indexesByEventId
-                .keySet()
-                .removeIf(eventId ->
-                        state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
-        return new SurveyCounts(
-                survey.eligibleCount(), survey.strata().getCandidates().getCardinality());
+        CandidateScan scan = selector.refreshSurvey(getReports(nowMillis)).scan();
+        return new SurveyCounts(scan.eligibleCount(), scan.candidates().getCardinality());
     }
 
     /**
@@ -116,9 +116,7 @@ public final class RoundPlanner {
                 .setDefaultActions(settings.createDefaultActions())
                 .setControllerState(controllerState)
                 .setMeasurement(measurement);
-        if (event.rounds().isEmpty() || (!hasSelection && !added.isEmpty())) {
-            round.setDesign(situation.index().getDesign());
-        }
+        situation.selection().describeSelection(event, added, round);
         return round.build();
     }
 
@@ -173,16 +171,13 @@ public final class RoundPlanner {
     }
 
     private Situation surveySituation(EventSpec spec, DeviceReports reports, long orderKey) {
-        CandidateSurvey survey = surveys.getSurvey(reports, spec);
-        var index = new EventIndex(
-                survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata(), state.getAppliedIndex());
-        indexesByEventId.put(spec.getEventId(), index);
-        DevicePools pools = createInitialPools(survey, findProtectedControls(spec));
-        List<StratumResponse> priors =
-                createPriors(survey.design(), survey.strata(), new ResponseCurves(state.getEvents()));
-        SupplyCurve supply = pools.createSupplyCurve(findSelectedByOthers(spec, reports.nowMillis()), priors);
+        DeviceSelector.Selection selection = selector.prepareFirstSelection(spec, reports, orderKey);
+        EventIndex index = selection.index();
+        DevicePools pools = DevicePools.createInitialPools(index.getStrata(), selection.availability());
+        List<StratumResponse> priors = createPriors(index.getDesign(), index.getStrata(), createCurves());
+        SupplyCurve supply = pools.createSupplyCurve(priors);
         return new Situation(
-                index,
+                selection,
                 pools,
                 supply,
                 List.of(),
@@ -193,25 +188,30 @@ public final class RoundPlanner {
     }
 
     private Situation measureSituation(RegionEvent event, DeviceReports reports) {
-        EventSpec spec = event.getSpec();
-        EventDesign design = event.design();
-        EventIndex index = getIndex(event);
-        RoaringBitmap selectedByOthers = findSelectedByOthers(spec, design.getSurveyMillis());
+        DeviceSelector.Selection selection = selector.prepareLaterSelection(event, reports);
+        EventIndex index = selection.index();
+        EventDesign design = index.getDesign();
         var sampler = new EventSampler(event, index, reports, settings);
-        List<StratumSample> samples = sampler.sampleStrata(selectedByOthers);
+        List<StratumSample> samples =
+                sampler.sampleStrata(selection.availability().usedByOthers());
         long elapsedMillis = reports.nowMillis() - sampler.getInitialBeginMillis();
         double elapsedHours =
                 (double) Math.max(0, elapsedMillis) / settings.previewInterval().toMillis();
         List<StratumResponse> responses = IntStream.range(0, samples.size())
-                .mapToObj(i -> StratumResponse.measureResponse(
-                        design.getStrata(i), event.controllerState().getStratumGains(i), samples.get(i), elapsedHours))
+                .mapToObj(i -> i >= event.controllerState().getStratumGainsCount()
+                        ? StratumResponse.createPrior(
+                                design.getStrata(i),
+                                createCurves().getInitialRatio(index.getStrata().getDeviceType(i)))
+                        : StratumResponse.measureResponse(
+                                design.getStrata(i),
+                                event.controllerState().getStratumGains(i),
+                                samples.get(i),
+                                elapsedHours))
                 .toList();
-        RoaringBitmap permitted = state.findEligibleDevices(spec, reports.nowMillis());
-        permitted.andNot(findProtectedControls(spec));
         RoaringBitmap overdue = RoaringBitmap.or(
                 samples.stream().map(sample -> sample.overdueDevices).iterator());
-        DevicePools pools = sampler.findPools(permitted, overdue);
-        SupplyCurve supply = pools.createSupplyCurve(selectedByOthers, responses);
+        DevicePools pools = sampler.findPools(selection.availability(), overdue);
+        SupplyCurve supply = pools.createSupplyCurve(responses);
         double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);
         double departedWatts =
                 sumWatts(sampler.findDepartedDevices(), index.getStrata(), responses, StratumResponse::releaseWatts);
@@ -220,13 +220,14 @@ public final class RoundPlanner {
         Optional<ShedEstimate> estimate =
                 ShedEstimate.combineStrata(samples, responses, departedWatts, canReplace ? overdueWatts : 0);
         return new Situation(
-                index,
+                selection,
                 pools,
                 supply,
                 samples,
                 responses,
                 estimate,
-                ResponseCurves.addReports(event, samples, elapsedMillis, settings),
+                ResponseCurves.addReports(
+                        event, samples.subList(0, event.design().getStrataCount()), elapsedMillis, settings),
                 canReplace && estimate.isPresent() ? overdue : new RoaringBitmap());
     }
 
@@ -241,50 +242,11 @@ public final class RoundPlanner {
                 .sum();
     }
 
-    private EventIndex getIndex(RegionEvent event) {
-        EventIndex index = indexesByEventId.get(event.getEventId());
-        if (index == null || index.getDesign().getOrderKey() != event.design().getOrderKey()) {
-            index = new EventIndex(event.design(), Strata.fromDesign(event.design()), state.getAppliedIndex());
-            indexesByEventId.put(event.getEventId(), index);
-        }
-        index.indexChanges(event, state);
-        return index;
-    }
-
-    /** Returns the devices selected by the other events that had not finished by {@code sinceMillis}. */
-    private RoaringBitmap findSelectedByOthers(EventSpec spec, long sinceMillis) {
-        var selected = new RoaringBitmap();
-        for (RegionEvent other : state.getEvents()) {
-            if (!other.wasFinishedBy(sinceMillis) && !other.getEventId().equals(spec.getEventId())) {
-                selected.or(other.selectedDevices());
-            }
-        }
-        return selected;
-    }
-
-    /** Returns the minimum holdouts of the other running events: the last untouched devices in each of their orders. */
-    private RoaringBitmap findProtectedControls(EventSpec spec) {
-        var protectedControls = new RoaringBitmap();
-        for (RegionEvent other : CandidateSurvey.findUnfinishedEvents(state, spec)) {
-            if (other.isRunning() && !other.selectedDevices().isEmpty()) {
-                RoaringBitmap touched =
-                        findSelectedByOthers(other.getSpec(), other.design().getSurveyMillis());
-                touched.or(other.selectedDevices());
-                protectedControls.or(getIndex(other).findMinimumHoldout(touched));
-            }
-        }
-        return protectedControls;
-    }
-
-    private static DevicePools createInitialPools(CandidateSurvey survey, RoaringBitmap protectedControls) {
-        var none = new RoaringBitmap();
-        return new DevicePools(
-                survey.strata(),
-                RoaringBitmap.andNot(survey.strata().getCandidates(), protectedControls),
-                none,
-                none,
-                none,
-                none);
+    /** Events that were too small to measure a response do not count among the recent ones. */
+    private ResponseCurves createCurves() {
+        return new ResponseCurves(state.getEvents().stream()
+                .filter(event -> event.controllerState().getResponseSamplesCount() > 0)
+                .toList());
     }
 
     private static List<StratumResponse> createPriors(EventDesign design, Strata strata, ResponseCurves curves) {

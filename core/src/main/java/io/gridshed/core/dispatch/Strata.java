@@ -1,8 +1,12 @@
 package io.gridshed.core.dispatch;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.protocol.message.DeviceType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -10,34 +14,24 @@ import org.roaringbitmap.RoaringBitmap;
 /** The candidates of an event by stratum, decoded from its design. Thread-safe; the bitmaps must not be modified. */
 public final class Strata {
     private final EventDesign design;
-    private final RoaringBitmap candidates;
-    private final List<RoaringBitmap> members;
+    private final RoaringBitmap candidates = new RoaringBitmap();
+    private final List<RoaringBitmap> members = new ArrayList<>();
+    private final LongList surveyMillis = new LongArrayList();
 
-    private Strata(EventDesign design, RoaringBitmap candidates, List<RoaringBitmap> members) {
+    private Strata(EventDesign design) {
         this.design = design;
-        this.candidates = candidates;
-        this.members = members;
+        long timeMillis = design.getSurveyMillis();
+        List<ByteString> planes = design.getStratumBitPlanesList();
+        for (LateSurvey next : design.getLateSurveysList()) {
+            decodeSurvey(planes, next.getFirstStratumIndex() - members.size(), timeMillis);
+            timeMillis = next.getSurveyMillis();
+            planes = next.getStratumBitPlanesList();
+        }
+        decodeSurvey(planes, design.getStrataCount() - members.size(), timeMillis);
     }
 
     public static Strata fromDesign(EventDesign design) {
-        List<RoaringBitmap> planes = design.getStratumBitPlanesList().stream()
-                .map(Bitmaps::decodeBitmap)
-                .toList();
-        var candidates = new RoaringBitmap();
-        planes.forEach(candidates::or);
-        var members = new ArrayList<RoaringBitmap>();
-        for (int code = 1; code <= design.getStrataCount(); code++) {
-            RoaringBitmap stratum = candidates.clone();
-            for (int bit = 0; bit < planes.size(); bit++) {
-                if ((code >> bit & 1) == 1) {
-                    stratum.and(planes.get(bit));
-                } else {
-                    stratum.andNot(planes.get(bit));
-                }
-            }
-            members.add(stratum);
-        }
-        return new Strata(design, candidates, members);
+        return new Strata(design);
     }
 
     public int getStratumCount() {
@@ -53,11 +47,51 @@ public final class Strata {
         return members.get(stratumIndex);
     }
 
+    /** Returns when the stratum's members were surveyed. An event that had finished by then affects both arms alike. */
+    public long getSurveyMillis(int stratumIndex) {
+        return surveyMillis.getLong(stratumIndex);
+    }
+
+    /** Returns whether the stratum joined after the first selection. It is then measured from its survey on. */
+    public boolean isLate(int stratumIndex) {
+        return design.getLateSurveysCount() > 0
+                && stratumIndex >= design.getLateSurveys(0).getFirstStratumIndex();
+    }
+
+    /** Returns whether the members report runtime only. */
+    public boolean isEstimated(int stratumIndex) {
+        return design.getStrata(stratumIndex).getIsEstimated();
+    }
+
+    /** Returns a new bitmap of the candidates that only an emergency may select. */
+    public RoaringBitmap getMinimumHoldout() {
+        return Holdout.fromDesign(design).minimumDevices();
+    }
+
     boolean isRecentlyUsed(int stratumIndex) {
         return design.getStrata(stratumIndex).getIsRecentlyUsed();
     }
 
     public DeviceType getDeviceType(int stratumIndex) {
         return DeviceType.valueOf(design.getStrata(stratumIndex).getDeviceType());
+    }
+
+    private void decodeSurvey(List<ByteString> encodedPlanes, int stratumCount, long timeMillis) {
+        List<RoaringBitmap> planes =
+                encodedPlanes.stream().map(Bitmaps::decodeBitmap).toList();
+        RoaringBitmap surveyed = RoaringBitmap.or(planes.iterator());
+        candidates.or(surveyed);
+        for (int code = 1; code <= stratumCount; code++) {
+            RoaringBitmap stratum = surveyed.clone();
+            for (int bit = 0; bit < planes.size(); bit++) {
+                if ((code >> bit & 1) == 1) {
+                    stratum.and(planes.get(bit));
+                } else {
+                    stratum.andNot(planes.get(bit));
+                }
+            }
+            members.add(stratum);
+            surveyMillis.add(timeMillis);
+        }
     }
 }

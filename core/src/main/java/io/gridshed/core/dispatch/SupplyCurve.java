@@ -9,8 +9,6 @@ import java.util.List;
 public final class SupplyCurve {
     private static final double FIRST_TIER_FRACTION = 0.5;
     private static final double SECOND_TIER_FRACTION = 0.8;
-    private static final double MINIMUM_HOLDOUT_FRACTION = 0.02;
-    private static final int MINIMUM_HOLDOUT_COUNT = 150;
     private static final int BISECTION_COUNT = 50;
 
     /**
@@ -19,6 +17,8 @@ public final class SupplyCurve {
      * @param selectedCount members that the event has already selected
      * @param unusedCount members that it can select for the first time without touching the minimum holdout
      * @param reusableCount members that it released and may add again
+     * @param holdoutCount available members in the minimum holdout of any event
+     * @param reserveCount those of them that the event may select as an emergency
      * @param yieldWatts the expected shed of one more device
      */
     record StratumSupply(
@@ -26,6 +26,7 @@ public final class SupplyCurve {
             int unusedCount,
             int reusableCount,
             int holdoutCount,
+            int reserveCount,
             double yieldWatts,
             boolean isRecentlyUsed) {
         int getPoolCount() {
@@ -38,7 +39,7 @@ public final class SupplyCurve {
         }
     }
 
-    /** Devices to add, by stratum. */
+    /** Devices to add, by stratum. {@code unusedCounts} includes those of the emergency reserve. */
     record Allocation(int[] unusedCounts, int[] reusedCounts) {}
 
     /** The tiers are exhausted in this order. */
@@ -47,28 +48,25 @@ public final class SupplyCurve {
         ALL_TO_HALF,
         ALL_TO_FOUR_FIFTHS,
         REUSED,
-        ALL_TO_HOLDOUT
+        ALL_TO_HOLDOUT,
+        EMERGENCY
     }
 
     private final List<StratumSupply> strata;
+    private final int tierCount;
     private final double minimumYieldWatts;
     private final double maximumYieldWatts;
 
-    SupplyCurve(List<StratumSupply> strata) {
+    /** @param isProvisional whether more candidates are about to report, so that no stratum should pass four fifths */
+    SupplyCurve(List<StratumSupply> strata, boolean isProvisional) {
         this.strata = strata;
+        tierCount = isProvisional ? Tier.ALL_TO_HOLDOUT.ordinal() : Tier.values().length;
         var yields = strata.stream()
                 .mapToDouble(StratumSupply::yieldWatts)
                 .filter(watts -> watts > 0)
                 .summaryStatistics();
         minimumYieldWatts = yields.getMin();
         maximumYieldWatts = yields.getMax();
-    }
-
-    /** Returns the fewest members of a stratum that no event may select. A stratum too small for 150 keeps half. */
-    static int getHoldoutCount(int memberCount) {
-        return Math.max(
-                (int) Math.round(MINIMUM_HOLDOUT_FRACTION * memberCount),
-                Math.min(MINIMUM_HOLDOUT_COUNT, memberCount / 2));
     }
 
     /** Returns the devices that {@code quote} needs for {@code targetWatts}, or all that are dispatchable. */
@@ -87,13 +85,13 @@ public final class SupplyCurve {
     }
 
     double getCapacityWatts() {
-        return getWatts(allocateAt(Tier.values().length));
+        return getWatts(allocateAt(tierCount));
     }
 
     /** Returns the smallest allocation that supplies {@code watts}, or the largest if none does. */
     Allocation allocateWatts(double watts) {
         double low = 0;
-        double high = Tier.values().length;
+        double high = tierCount;
         for (int i = 0; i < BISECTION_COUNT; i++) {
             double middle = (low + high) / 2;
             if (getWatts(allocateAt(middle)) < watts) {
@@ -108,7 +106,7 @@ public final class SupplyCurve {
     /** Samples the curve, from no device to all that are dispatchable. */
     List<SupplyPoint> samplePoints(int pointsPerTier) {
         var points = new ArrayList<SupplyPoint>();
-        for (int i = 1; i <= pointsPerTier * Tier.values().length; i++) {
+        for (int i = 1; i <= pointsPerTier * tierCount; i++) {
             Allocation allocation = allocateAt((double) i / pointsPerTier);
             int deviceCount = 0;
             for (int stratumIndex = 0; stratumIndex < strata.size(); stratumIndex++) {
@@ -149,7 +147,8 @@ public final class SupplyCurve {
             double fraction = FIRST_TIER_FRACTION * Math.min(1, level * stratum.yieldWatts())
                     + (SECOND_TIER_FRACTION - FIRST_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_FOUR_FIFTHS)
                     + (1 - SECOND_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_HOLDOUT);
-            allocation.unusedCounts()[i] = stratum.countUnusedUpTo(fraction);
+            allocation.unusedCounts()[i] = stratum.countUnusedUpTo(fraction)
+                    + (int) Math.round(stratum.reserveCount() * getProgress(position, Tier.EMERGENCY));
             allocation.reusedCounts()[i] =
                     (int) Math.round(stratum.reusableCount() * getProgress(position, Tier.REUSED));
         }

@@ -1,61 +1,62 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Keeps the newest survey, so that a quote and the first round of a large region do not wait for a scan. A stale
- * survey is safe: the state machine checks eligibility again when it applies a round. Thread-safe.
+ * Keeps the newest survey of the whole region and of one narrower scope, so that a quote and the first round do not wait
+ * for a scan. A stale survey is safe: the state machine checks eligibility again when it applies a round, and the devices
+ * that it omits can join later. Thread-safe.
  */
 final class SurveyCache {
-    /** A survey's lifetime grows with its cost, so a small region is in effect surveyed on every request. */
-    private static final int DEVICES_PER_MILLISECOND_OF_LIFETIME = 40;
+    /** A survey's lifetime grows with its cost, so a small scope is in effect surveyed on every request. */
+    private static final int CANDIDATES_PER_MILLISECOND_OF_LIFETIME = 40;
 
     private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
-    /** What a survey depends on, apart from the devices' reports and restrictions. */
-    private record Inputs(EventScope scope, int deviceCount, long otherEventCount, List<Boolean> canDisplaceByEvent) {}
-
-    private record Entry(Inputs inputs, CandidateSurvey survey) {}
+    private record Entry(EventScope scope, CandidateSurvey survey) {}
 
     private final RegionState state;
-    private volatile @Nullable Entry newest;
+    private final OverlapIndex overlaps;
+    private volatile @Nullable Entry regionEntry;
+    private volatile @Nullable Entry scopedEntry;
 
-    SurveyCache(RegionState state) {
+    SurveyCache(RegionState state, OverlapIndex overlaps) {
         this.state = state;
+        this.overlaps = overlaps;
     }
 
     CandidateSurvey getSurvey(DeviceReports reports, EventSpec spec) {
-        Entry entry = newest;
-        Inputs inputs = getInputs(spec);
-        long lifetimeMillis =
-                Math.min(MAXIMUM_LIFETIME_MILLIS, inputs.deviceCount() / DEVICES_PER_MILLISECOND_OF_LIFETIME);
-        boolean isUsable = entry != null
-                && entry.inputs().equals(inputs)
-                && reports.nowMillis() - entry.survey().design().getSurveyMillis() < lifetimeMillis;
-        return entry != null && isUsable ? entry.survey() : refreshSurvey(reports, spec);
+        Entry entry = isWholeRegion(spec) ? regionEntry : scopedEntry;
+        return entry != null && entry.scope().equals(spec.getScope()) && isCurrent(entry.survey(), reports.nowMillis())
+                ? entry.survey()
+                : refreshSurvey(reports, spec);
     }
 
     CandidateSurvey refreshSurvey(DeviceReports reports, EventSpec spec) {
-        var entry = new Entry(getInputs(spec), CandidateSurvey.takeSurvey(state, reports, spec));
-        newest = entry;
+        long holdoutKey = overlaps.getHoldoutKey();
+        CandidateScan scan = CandidateScan.scanScope(state, overlaps, reports, spec, new RoaringBitmap());
+        var entry = new Entry(spec.getScope(), CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, 0));
+        if (isWholeRegion(spec)) {
+            regionEntry = entry;
+        } else {
+            scopedEntry = entry;
+        }
         return entry.survey();
     }
 
-    private Inputs getInputs(EventSpec spec) {
-        return new Inputs(
-                spec.getScope(),
-                state.getRegistry().getDeviceCount(),
-                state.getEvents().stream()
-                        .map(RegionEvent::getEventId)
-                        .filter(id -> !id.equals(spec.getEventId()))
-                        .count(),
-                CandidateSurvey.findUnfinishedEvents(state, spec).stream()
-                        .map(other -> other.getSpec().getPriority() < spec.getPriority())
-                        .toList());
+    private boolean isCurrent(CandidateSurvey survey, long nowMillis) {
+        long lifetimeMillis = Math.min(
+                MAXIMUM_LIFETIME_MILLIS,
+                survey.strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
+        return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
+                && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey();
+    }
+
+    private static boolean isWholeRegion(EventSpec spec) {
+        return spec.getScope().equals(EventScope.getDefaultInstance());
     }
 }

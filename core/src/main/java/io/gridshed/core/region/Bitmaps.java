@@ -37,6 +37,9 @@ public final class Bitmaps {
 
     /** Returns a new bitmap of the elements that pass {@code filter}. */
     public static RoaringBitmap filterBitmap(RoaringBitmap bitmap, IntPredicate filter) {
+        if (bitmap.isEmpty()) {
+            return new RoaringBitmap();
+        }
         RoaringBitmapWriter<RoaringBitmap> writer =
                 RoaringBitmapWriter.writer().constantMemory().get();
         bitmap.forEach((int element) -> {

@@ -3,6 +3,8 @@ package io.gridshed.core.region;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -11,44 +13,42 @@ import org.roaringbitmap.RoaringBitmap;
 /** Decides which devices one event may hold at one time. Planning and applying a round both use it. */
 final class Eligibility {
     private final RegionData data;
+    private final EventSpec spec;
     private final String eventId;
     private final long timeMillis;
+    private final boolean hasRestoreRules;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap selectedDevices;
-    private final RoaringBitmap excludedDevices;
+    private final RoaringBitmap exhaustedDevices;
 
-    Eligibility(RegionData data, EventSpec spec, long timeMillis) {
+    /** @param hasRestoreRules as in {@code RoundEntry} */
+    Eligibility(RegionData data, EventSpec spec, long timeMillis, boolean hasRestoreRules) {
         this.data = data;
+        this.spec = spec;
         this.timeMillis = timeMillis;
+        this.hasRestoreRules = hasRestoreRules;
         eventId = spec.getEventId();
         scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
         selectedDevices = ownEvent.map(own -> own.event().selectedDevices()).orElseGet(RoaringBitmap::new);
-        excludedDevices = data.restrictions.findOptedOutDevices(eventId);
-        excludedDevices.or(data.restrictions.getExemptDevices());
-        for (TrackedEvent tracked : data.events.getUnfinishedEvents()) {
-            RegionEvent event = tracked.event();
-            if (event.getEventId().equals(eventId)) {
-                excludedDevices.or(tracked.findExhaustedDevices(timeMillis));
-            } else if (event.getSpec().getPriority() >= spec.getPriority()) {
-                excludedDevices.or(event.assignedDevices());
-            }
-        }
-    }
-
-    RoaringBitmap findEligibleDevices() {
-        RoaringBitmap eligible = data.devices.findOwnedDevices(this::isEligible);
-        eligible.andNot(excludedDevices);
-        return eligible;
+        exhaustedDevices =
+                ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
     }
 
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
     RoaringBitmap filterDevices(RoaringBitmap candidates) {
-        return Bitmaps.filterBitmap(
-                RoaringBitmap.andNot(candidates, excludedDevices),
-                deviceIndex -> data.registry.isOwned(deviceIndex) && isEligible(deviceIndex));
+        RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
+        unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId));
+        unrestricted.andNot(exhaustedDevices);
+        return Bitmaps.filterBitmap(unrestricted, this::isEligible);
+    }
+
+    /** Returns whether a device with {@code shadow} is among the assigned devices of the shadow's event. */
+    static boolean isAssigned(Shadow shadow) {
+        return shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE
+                || shadow.getKindValue() == ShadowKind.SHADOW_KIND_RAMP_VALUE;
     }
 
     boolean hasDurationLimits() {
@@ -60,9 +60,34 @@ final class Eligibility {
     }
 
     private boolean isEligible(int deviceIndex) {
-        return data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
+        return data.registry.isOwned(deviceIndex)
+                && data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
                 && scopeFilter.test(deviceIndex)
-                && (programs.isEmpty() || isWithinProgramLimits(deviceIndex));
+                && (programs.isEmpty() || isWithinProgramLimits(deviceIndex))
+                && isObtainable(deviceIndex);
+    }
+
+    /** Returns whether no other event holds the device, or this one may take it from that event. */
+    private boolean isObtainable(int deviceIndex) {
+        Shadow shadow = data.shadows.getShadow(deviceIndex);
+        if (!isAssigned(shadow) || shadow.getEventId().equals(eventId)) {
+            return true;
+        }
+        RegionEvent holder =
+                data.events.findEvent(shadow.getEventId()).orElseThrow().event();
+        boolean hasHigherPriority = spec.getPriority() > holder.getSpec().getPriority();
+        if (holder.isRunning() || !hasRestoreRules) {
+            return hasHigherPriority;
+        }
+        // The holder records a release only when it finishes, but the device's rest begins at its own restore time.
+        long restoreMillis = DeviceOffsets.getRestoreMillis(
+                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
+        long restMillis = getProgram(deviceIndex).getMinRestMillis();
+        if (restMillis == 0 || restoreMillis + restMillis <= timeMillis) {
+            return hasHigherPriority || EventPriorities.isEmergency(spec);
+        }
+        long beginMillis = Math.max(spec.getStartMillis(), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
+        return hasHigherPriority && beginMillis < restoreMillis;
     }
 
     private boolean isWithinProgramLimits(int deviceIndex) {

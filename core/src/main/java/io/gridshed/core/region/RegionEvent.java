@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param revisions never empty
  * @param changes every change of {@code assignedDevices}, whatever its cause
- * @param design the default instance before the first round; fixed once a device is selected
+ * @param design the default instance before the first round; once a device is selected, it only gains strata
  * @param controllerState that of the last round
  * @param assignedDevices the devices whose desired state is a curtailment of this event, or a release of it that has
  *     not yet taken effect everywhere
@@ -109,7 +109,7 @@ public record RegionEvent(
                 earlierRevisions,
                 getPrefix(rounds, round -> round.change().logIndex(), controlIndex),
                 earlierChanges,
-                selected.isEmpty() ? EventDesign.getDefaultInstance() : design,
+                selected.isEmpty() ? EventDesign.getDefaultInstance() : EventDesigns.getAsOf(design, controlIndex),
                 ControllerState.getDefaultInstance(),
                 assigned,
                 selected));

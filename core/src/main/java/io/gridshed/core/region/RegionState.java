@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import java.util.Optional;
@@ -35,12 +36,20 @@ public interface RegionState {
 
     Optional<RegionEvent> findEvent(String eventId);
 
+    /** Returns a new bitmap of the owned devices in {@code scope}, without {@code excluded}. */
+    RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);
+
     /**
-     * Returns a new bitmap of the devices that a round of {@code spec} could hold at {@code timeMillis}: owned, in
-     * scope, not exempt or opted out, within their program's limits, and not assigned to another event of equal or
-     * higher priority. The event's own assigned devices are included. This scans the registry.
+     * Returns a new bitmap of the {@code candidates} that a round of {@code spec} could hold at {@code timeMillis}: owned,
+     * in scope, not exempt or opted out, within their program's limits, and not assigned to an event from which it cannot
+     * take them. The event's own assigned devices are included.
      */
-    RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis);
+    RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis);
+
+    /** Returns {@link #filterEligibleDevices} of the event's whole scope. */
+    default RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
+        return filterEligibleDevices(spec, findDevicesInScope(spec.getScope(), new RoaringBitmap()), timeMillis);
+    }
 
     /** Returns the program with this name, or one without limits if none is defined. */
     Program getProgram(String name);

@@ -13,6 +13,7 @@ import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
@@ -157,8 +158,13 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
-    public RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
-        return new Eligibility(data, spec, timeMillis).findEligibleDevices();
+    public RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded) {
+        return ScopeFilter.findDevices(scope, data.devices, excluded);
+    }
+
+    @Override
+    public RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis) {
+        return new Eligibility(data, spec, timeMillis, /* hasRestoreRules= */ true).filterDevices(candidates);
     }
 
     @Override

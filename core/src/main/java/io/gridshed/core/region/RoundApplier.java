@@ -12,8 +12,10 @@ import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
@@ -41,7 +43,7 @@ final class RoundApplier {
             return rejection.get();
         }
         RegionEvent event = tracked.event();
-        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis());
+        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis(), round.getHasRestoreRules());
         RoaringBitmap released = RoaringBitmap.and(requestedReleases, event.assignedDevices());
         RoaringBitmap added = eligibility.filterDevices(
                 RoaringBitmap.andNot(requestedAdditions, RoaringBitmap.or(requestedReleases, event.assignedDevices())));
@@ -91,6 +93,9 @@ final class RoundApplier {
         if (round.hasDesign() && !event.selectedDevices().isEmpty()) {
             return createRejection(Rejection.REJECTION_INVALID, "the design is fixed, since devices were selected");
         }
+        if (round.hasLateDesign() && event.selectedDevices().isEmpty()) {
+            return createRejection(Rejection.REJECTION_INVALID, "late_design is set, but no device was selected");
+        }
         return Optional.empty();
     }
 
@@ -136,12 +141,18 @@ final class RoundApplier {
     }
 
     private void displaceDevices(RoaringBitmap added) {
-        for (TrackedEvent other : data.events.getUnfinishedEvents()) {
-            RoaringBitmap displaced = RoaringBitmap.and(added, other.event().assignedDevices());
-            if (!displaced.isEmpty()) {
-                data.events.putEvent(EventStore.recordRelease(
-                        other, displaced, AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT, context));
+        Set<String> holderIds = new LinkedHashSet<>();
+        added.forEach((int deviceIndex) -> {
+            Shadow shadow = data.shadows.getShadow(deviceIndex);
+            if (Eligibility.isAssigned(shadow)) {
+                holderIds.add(shadow.getEventId());
             }
+        });
+        for (String holderId : holderIds) {
+            TrackedEvent holder = data.events.findEvent(holderId).orElseThrow();
+            RoaringBitmap displaced = RoaringBitmap.and(added, holder.event().assignedDevices());
+            data.events.putEvent(EventStore.recordRelease(
+                    holder, displaced, AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT, context));
         }
     }
 
@@ -182,6 +193,9 @@ final class RoundApplier {
                 round.getMeasurement());
         EventDesign design =
                 round.hasDesign() ? round.getDesign() : tracked.event().design();
+        if (round.hasLateDesign()) {
+            design = EventDesigns.appendStrata(design, round.getLateDesign(), context.logIndex());
+        }
         return changed.withRound(appliedRound, design, round.getControllerState());
     }
 }

@@ -23,6 +23,21 @@ final class ScopeFilter {
         return requireValues(filter, devices, DeviceField.DEVICE_TYPE, deviceTypes);
     }
 
+    /** Returns the owned devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
+    static RoaringBitmap findDevices(EventScope scope, DeviceTable devices, RoaringBitmap excluded) {
+        RoaringBitmap labelled = RoaringBitmap.bitmapOfRange(0, devices.getPublishedCount());
+        if (scope.getFeedersCount() > 0) {
+            labelled.and(devices.findLabelledDevices(DeviceField.FEEDER, scope.getFeedersList()));
+        } else if (scope.getSubstationsCount() > 0) {
+            labelled.and(devices.findLabelledDevices(DeviceField.SUBSTATION, scope.getSubstationsList()));
+        }
+        labelled.andNot(excluded);
+        IntPredicate filter = createFilter(scope, devices);
+        return Bitmaps.filterBitmap(
+                labelled,
+                deviceIndex -> devices.getValue(DeviceField.IS_OWNED, deviceIndex) != 0 && filter.test(deviceIndex));
+    }
+
     private static IntPredicate requireNames(
             IntPredicate filter, DeviceTable devices, DeviceField field, List<String> names) {
         return names.isEmpty() ? filter : requireValues(filter, devices, field, devices.findNameValues(field, names));

@@ -7,10 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SupplyCurveTest {
-    private final SupplyCurve curve = new SupplyCurve(List.of(
-            new StratumSupply(0, 9800, 0, 200, 1000, false),
-            new StratumSupply(0, 9800, 0, 200, 250, false),
-            new StratumSupply(0, 9800, 0, 200, 1000, true)));
+    private final SupplyCurve curve = new SupplyCurve(
+            List.of(
+                    new StratumSupply(0, 9800, 0, 200, 0, 1000, false),
+                    new StratumSupply(0, 9800, 0, 200, 0, 250, false),
+                    new StratumSupply(0, 9800, 0, 200, 0, 1000, true)),
+            false);
 
     @Test
     void drawsOnLeastUsedStrataInProportionToYield() {
@@ -26,14 +28,12 @@ class SupplyCurveTest {
     @Test
     void keepsHoldoutWhateverTheTarget() {
         assertThat(curve.allocateWatts(1e12).unusedCounts()).containsExactly(9800, 9800, 9800);
-        assertThat(List.of(1, 10, 1000, 100_000))
-                .map(SupplyCurve::getHoldoutCount)
-                .containsExactly(0, 5, 150, 2000);
+        assertThat(List.of(1, 10, 1000, 100_000)).map(Holdout::getMinimumCount).containsExactly(0, 5, 150, 2000);
     }
 
     @Test
     void reusesReleasedDevicesBeforeHoldoutFallsUnderOneFifth() {
-        var allocation = new SupplyCurve(List.of(new StratumSupply(7000, 2800, 500, 200, 1000, false)))
+        var allocation = new SupplyCurve(List.of(new StratumSupply(7000, 2800, 500, 200, 0, 1000, false)), false)
                 .allocateWatts(1200 * 1000);
 
         assertThat(allocation.unusedCounts()).containsExactly(1000);

@@ -1,0 +1,24 @@
+package io.gridshed.core.dispatch;
+
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Which of its candidates an event may add in one round. The bitmaps must not be modified.
+ *
+ * @param eligible not assigned to the event, and acceptable to the state machine
+ * @param usedByOthers used by a concurrent event, and so no controls
+ * @param heldOut kept as controls of this or another event
+ * @param reserve the part of {@code heldOut} that the event may take to avoid a shortfall; empty unless it is an emergency
+ * @param isProvisional whether many devices have yet to report to a restarted node
+ */
+record Availability(
+        RoaringBitmap eligible,
+        RoaringBitmap usedByOthers,
+        RoaringBitmap heldOut,
+        RoaringBitmap reserve,
+        boolean isProvisional) {
+    /** Returns the availability that results if no further device reports. */
+    Availability toFinal() {
+        return new Availability(eligible, usedByOthers, heldOut, reserve, false);
+    }
+}

@@ -1,0 +1,194 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.EventPriorities;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Decides which devices are an event's candidates, and which of them a round may add. It keeps only caches. One thread at
+ * a time may prepare selections; the other methods are thread-safe.
+ */
+final class DeviceSelector {
+    /** A late stratum needs two controls and two devices to select. */
+    private static final int MINIMUM_LATE_UNUSED_COUNT = 4;
+    /** New candidates join an event that does not need them once they are this share of its candidates. */
+    private static final double ROUTINE_GROWTH_FRACTION = 0.1;
+    /** An event needs new candidates when its target is above this share of its capacity. */
+    private static final double HIGH_UTILIZATION = 0.8;
+    /** Its n-th late survey then needs n times this growth, or n times {@link #LATE_SURVEY_BACKOFF_MILLIS}. */
+    private static final double NEEDED_GROWTH_FRACTION = 0.01;
+
+    private static final long LATE_SURVEY_BACKOFF_MILLIS = 30_000;
+    /** A selection is provisional while this share of the devices has yet to report to a restarted node. */
+    private static final double PROVISIONAL_UNREPORTED_FRACTION = 0.2;
+
+    /**
+     * The basis of one round.
+     *
+     * @param index includes the strata of {@code lateDesign}
+     */
+    record Selection(EventIndex index, Availability availability, Optional<EventDesign> lateDesign) {
+        /** Fills in what {@code round}, which already has its measurement, commits about the selection. */
+        void describeSelection(RegionEvent event, RoaringBitmap added, RoundEntry.Builder round) {
+            if (event.rounds().isEmpty() || (event.selectedDevices().isEmpty() && !added.isEmpty())) {
+                round.setDesign(index.getDesign());
+            }
+            lateDesign.ifPresent(round::setLateDesign);
+            round.setHasRestoreRules(true)
+                    .getMeasurementBuilder()
+                    .setUsedHoldoutCount(RoaringBitmap.andCardinality(
+                            index.getHoldout().minimumDevices(), RoaringBitmap.or(event.selectedDevices(), added)));
+        }
+    }
+
+    private final RegionState state;
+    private final OverlapIndex overlaps;
+    private final SurveyCache surveys;
+    private final Map<String, EventIndex> indexesByEventId = new ConcurrentHashMap<>();
+    /** When a scan on this node first found a reporting device. */
+    private final AtomicLong firstReportMillis = new AtomicLong(Long.MAX_VALUE);
+
+    private final long presenceTimeoutMillis;
+
+    DeviceSelector(RegionState state, DispatchSettings settings) {
+        this.state = state;
+        overlaps = new OverlapIndex(state);
+        surveys = new SurveyCache(state, overlaps);
+        presenceTimeoutMillis = settings.presenceTimeout().toMillis();
+    }
+
+    CandidateSurvey getSurvey(EventSpec spec, DeviceReports reports) {
+        return recordSurvey(surveys.getSurvey(reports, spec));
+    }
+
+    /** Surveys the whole region, and discards the indexes of the events that have stopped running. */
+    CandidateSurvey refreshSurvey(DeviceReports reports) {
+        indexesByEventId
+                .keySet()
+                .removeIf(eventId ->
+                        state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
+        return recordSurvey(surveys.refreshSurvey(reports, EventSpec.getDefaultInstance()));
+    }
+
+    /** Returns the rated power of the devices that {@code survey} omits only because this node has just started. */
+    double getUnreportedRatedWatts(CandidateSurvey survey, long nowMillis) {
+        return isAwaitingReports(nowMillis) ? (double) survey.scan().unreportedRatedWatts() : 0;
+    }
+
+    /** Returns what an event that has selected no device may take from {@code survey}. */
+    Availability findAvailability(EventSpec spec, CandidateSurvey survey, long nowMillis) {
+        Strata strata = survey.strata();
+        var overlap = overlaps.findOverlap(spec.getEventId(), strata, new OverlapIndex.FinishedOverlap());
+        // The survey has checked the unused candidates.
+        RoaringBitmap eligible = RoaringBitmap.andNot(strata.getCandidates(), overlap.usedByOthers());
+        eligible.or(state.filterEligibleDevices(spec, overlap.usedByOthers(), nowMillis));
+        return createAvailability(
+                spec, strata, survey.holdout(), overlap, eligible, isProvisional(survey.scan(), strata, nowMillis));
+    }
+
+    /** Prepares a round of an event that has selected no device. */
+    Selection prepareFirstSelection(EventSpec spec, DeviceReports reports, long orderKey) {
+        CandidateSurvey survey = getSurvey(spec, reports);
+        var index = new EventIndex(
+                survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata(), state.getAppliedIndex());
+        indexesByEventId.put(spec.getEventId(), index);
+        return new Selection(index, findAvailability(spec, survey, reports.nowMillis()), Optional.empty());
+    }
+
+    /** Prepares a round of an event that has selected devices, with late strata if they are due. */
+    Selection prepareLaterSelection(RegionEvent event, DeviceReports reports) {
+        EventSpec spec = event.getSpec();
+        long nowMillis = reports.nowMillis();
+        EventIndex index = indexesByEventId.get(event.getEventId());
+        if (index == null || !index.matchesDesign(event.design())) {
+            index = new EventIndex(event.design(), Strata.fromDesign(event.design()), state.getAppliedIndex());
+        }
+        CandidateScan scan = CandidateScan.scanScope(
+                state, overlaps, reports, spec, index.getStrata().getCandidates());
+        Optional<EventDesign> lateDesign = Optional.empty();
+        if (isLateSurveyDue(event, index.getStrata(), scan.candidates().getCardinality(), nowMillis)) {
+            CandidateSurvey survey = recordSurvey(CandidateSurvey.takeSurvey(
+                    state, reports, scan, overlaps.getHoldoutKey(), MINIMUM_LATE_UNUSED_COUNT));
+            if (survey.strata().getStratumCount() > 0) {
+                lateDesign = Optional.of(survey.design());
+                index = index.appendStrata(survey.design());
+            }
+        }
+        indexesByEventId.put(event.getEventId(), index);
+        index.indexChanges(event, state);
+
+        Strata strata = index.getStrata();
+        Availability availability = createAvailability(
+                spec,
+                strata,
+                index.getHoldout(),
+                overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap()),
+                state.filterEligibleDevices(
+                        spec, RoaringBitmap.andNot(strata.getCandidates(), event.assignedDevices()), nowMillis),
+                isProvisional(scan, strata, nowMillis));
+        return new Selection(index, availability, lateDesign);
+    }
+
+    /** The rising thresholds keep the number of strata small when devices arrive a few at a time. */
+    private static boolean isLateSurveyDue(RegionEvent event, Strata strata, int newCandidateCount, long nowMillis) {
+        if (newCandidateCount < MINIMUM_LATE_UNUSED_COUNT) {
+            return false;
+        }
+        int surveyNumber = event.design().getLateSurveysCount() + 1;
+        double growthFraction =
+                (double) newCandidateCount / strata.getCandidates().getCardinality();
+        boolean hasGrown = growthFraction >= surveyNumber * NEEDED_GROWTH_FRACTION;
+        double capacityWatts = event.rounds().getLast().measurement().getCapacityWatts();
+        if (event.getSpec().getTargetWatts() <= HIGH_UTILIZATION * capacityWatts) {
+            return hasGrown && growthFraction >= ROUTINE_GROWTH_FRACTION;
+        }
+        long elapsedMillis = nowMillis - strata.getSurveyMillis(strata.getStratumCount() - 1);
+        return hasGrown || elapsedMillis >= surveyNumber * LATE_SURVEY_BACKOFF_MILLIS;
+    }
+
+    private static Availability createAvailability(
+            EventSpec spec,
+            Strata strata,
+            Holdout ownHoldout,
+            OverlapIndex.Overlap overlap,
+            RoaringBitmap eligible,
+            boolean isProvisional) {
+        Holdout holdout = ownHoldout.combineWith(overlap.holdout());
+        RoaringBitmap heldOut = holdout.minimumDevices().clone();
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            // The shed of a stratum without controls cannot be measured, so only an emergency draws on it.
+            if (overlap.usedByOthers().contains(strata.getMembers(i))) {
+                heldOut.or(strata.getMembers(i));
+            }
+        }
+        RoaringBitmap reserve = EventPriorities.isEmergency(spec)
+                ? RoaringBitmap.andNot(heldOut, holdout.emergencyDevices())
+                : new RoaringBitmap();
+        return new Availability(eligible, overlap.usedByOthers(), heldOut, reserve, isProvisional);
+    }
+
+    private CandidateSurvey recordSurvey(CandidateSurvey survey) {
+        if (!survey.scan().candidates().isEmpty()) {
+            firstReportMillis.accumulateAndGet(survey.design().getSurveyMillis(), Math::min);
+        }
+        return survey;
+    }
+
+    private boolean isProvisional(CandidateScan scan, Strata strata, long nowMillis) {
+        int deviceCount = scan.unreportedCount() + strata.getCandidates().getCardinality();
+        return isAwaitingReports(nowMillis) && scan.unreportedCount() > PROVISIONAL_UNREPORTED_FRACTION * deviceCount;
+    }
+
+    /** Until the presence timeout has passed, a restarted node cannot tell an offline device from one yet to report. */
+    private boolean isAwaitingReports(long nowMillis) {
+        return nowMillis - presenceTimeoutMillis < firstReportMillis.get();
+    }
+}

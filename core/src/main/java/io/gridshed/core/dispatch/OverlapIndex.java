@@ -1,0 +1,152 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.HoldoutDesign;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventPhase;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Which devices the region's events have used or hold out. It follows the committed state incrementally, so a query
+ * intersects a few bitmaps instead of one per event. Thread-safe.
+ */
+final class OverlapIndex {
+    /** What one unfinished event contributes to the counts. */
+    private record Contribution(RegionEvent event, RoaringBitmap used, Holdout holdout) {}
+
+    /**
+     * How other events overlap the candidates of one event.
+     *
+     * @param usedByOthers used by an event that had not finished when the candidate was surveyed
+     * @param holdout of all running events
+     */
+    record Overlap(RoaringBitmap usedByOthers, Holdout holdout) {}
+
+    /** Caches the overlap of one set of strata with the finished events, which never changes again. */
+    static final class FinishedOverlap {
+        private final RoaringBitmap used = new RoaringBitmap();
+        private int eventCount;
+    }
+
+    private final RegionState state;
+    private final Map<String, Contribution> contributionsByEventId = new HashMap<>();
+    private final Set<String> finishedEventIds = new HashSet<>();
+    private final List<RegionEvent> finishedEvents = new ArrayList<>();
+    private final DeviceCounts useCounts = new DeviceCounts();
+    private final DeviceCounts minimumHoldoutCounts = new DeviceCounts();
+    private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
+    private long indexedLogIndex = -1;
+    private long holdoutKey;
+
+    OverlapIndex(RegionState state) {
+        this.state = state;
+    }
+
+    /** Returns the key that the unfinished events share or, if there are none, one that no event has used. */
+    synchronized long getHoldoutKey() {
+        indexEvents();
+        return holdoutKey;
+    }
+
+    /** Returns how many unfinished events have used each of {@code devices}. */
+    synchronized DeviceCounts countUses(RoaringBitmap devices) {
+        indexEvents();
+        return useCounts.copyCounts(devices);
+    }
+
+    /** @param finished new, or passed only with these {@code strata} before */
+    synchronized Overlap findOverlap(String eventId, Strata strata, FinishedOverlap finished) {
+        RoaringBitmap candidates = strata.getCandidates();
+        DeviceCounts counts = countUses(candidates);
+        Contribution own = contributionsByEventId.get(eventId);
+        if (own != null) {
+            counts.decrementCounts(RoaringBitmap.and(own.used(), candidates));
+        }
+        for (; finished.eventCount < finishedEvents.size(); finished.eventCount++) {
+            RegionEvent event = finishedEvents.get(finished.eventCount);
+            for (int i = 0; i < strata.getStratumCount() && !event.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
+                finished.used.or(RoaringBitmap.and(strata.getMembers(i), event.selectedDevices()));
+            }
+        }
+        return new Overlap(
+                RoaringBitmap.or(counts.findPositive(), finished.used),
+                new Holdout(
+                        minimumHoldoutCounts.copyCounts(candidates).findPositive(),
+                        emergencyHoldoutCounts.copyCounts(candidates).findPositive()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Events are immutable, so identity shows that one is unchanged.
+    private void indexEvents() {
+        long appliedIndex = state.getAppliedIndex();
+        if (appliedIndex == indexedLogIndex) {
+            return;
+        }
+        long unusedKey = state.getEpoch();
+        HoldoutDesign shared = null;
+        for (RegionEvent event : state.getEvents()) {
+            if (event.selectedDevices().isEmpty()) {
+                continue;
+            }
+            Contribution previous = contributionsByEventId.get(event.getEventId());
+            if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
+                shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
+                if (previous == null || previous.event() != event) {
+                    var next = new Contribution(event, event.selectedDevices(), findHoldout(event));
+                    replaceContribution(previous, next);
+                    contributionsByEventId.put(event.getEventId(), next);
+                }
+                continue;
+            }
+            unusedKey += event.design().getOrderKey();
+            if (finishedEventIds.add(event.getEventId())) {
+                finishedEvents.add(event);
+                replaceContribution(previous, createEmptyContribution(event));
+                contributionsByEventId.remove(event.getEventId());
+            }
+        }
+        holdoutKey = shared == null ? HashCommon.murmurHash3(unusedKey) : shared.getKey();
+        indexedLogIndex = appliedIndex;
+    }
+
+    private void replaceContribution(@Nullable Contribution known, Contribution next) {
+        Contribution previous = known == null ? createEmptyContribution(next.event()) : known;
+        replaceDevices(useCounts, previous.used(), next.used());
+        replaceDevices(
+                minimumHoldoutCounts,
+                previous.holdout().minimumDevices(),
+                next.holdout().minimumDevices());
+        replaceDevices(
+                emergencyHoldoutCounts,
+                previous.holdout().emergencyDevices(),
+                next.holdout().emergencyDevices());
+    }
+
+    private static void replaceDevices(DeviceCounts counts, RoaringBitmap previous, RoaringBitmap next) {
+        counts.decrementCounts(RoaringBitmap.andNot(previous, next));
+        counts.incrementCounts(RoaringBitmap.andNot(next, previous));
+    }
+
+    private static Contribution createEmptyContribution(RegionEvent event) {
+        return new Contribution(event, new RoaringBitmap(), Holdout.NONE);
+    }
+
+    private static Holdout findHoldout(RegionEvent event) {
+        if (!event.isRunning()) {
+            return Holdout.NONE;
+        }
+        EventDesign design = event.design();
+        // An event that was running at an upgrade from format version 1 has no stored holdout.
+        return design.hasHoldout()
+                ? Holdout.fromDesign(design)
+                : Holdout.drawHoldout(Strata.fromDesign(design), event.selectedDevices(), design.getOrderKey());
+    }
+}

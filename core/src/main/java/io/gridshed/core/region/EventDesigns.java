@@ -1,0 +1,39 @@
+package io.gridshed.core.region;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.LateSurvey;
+import java.util.List;
+
+/** Adds late strata to an event's design, and removes them again for a view of the past. */
+public final class EventDesigns {
+    private EventDesigns() {}
+
+    /** Returns {@code design} followed by the strata of {@code lateDesign}, which the entry at {@code logIndex} adds. */
+    public static EventDesign appendStrata(EventDesign design, EventDesign lateDesign, long logIndex) {
+        return design.toBuilder()
+                .addAllStrata(lateDesign.getStrataList())
+                .addLateSurveys(LateSurvey.newBuilder()
+                        .setLogIndex(logIndex)
+                        .setSurveyMillis(lateDesign.getSurveyMillis())
+                        .setFirstStratumIndex(design.getStrataCount())
+                        .addAllStratumBitPlanes(lateDesign.getStratumBitPlanesList())
+                        .setHoldout(lateDesign.getHoldout()))
+                .build();
+    }
+
+    /** Returns {@code design} without the strata that were added after {@code controlIndex}. */
+    static EventDesign getAsOf(EventDesign design, long controlIndex) {
+        List<LateSurvey> surveys = design.getLateSurveysList();
+        int surveyCount = Iterables.indexOf(surveys, survey -> survey.getLogIndex() > controlIndex);
+        return surveyCount < 0
+                ? design
+                : design.toBuilder()
+                        .clearStrata()
+                        .addAllStrata(design.getStrataList()
+                                .subList(0, surveys.get(surveyCount).getFirstStratumIndex()))
+                        .clearLateSurveys()
+                        .addAllLateSurveys(surveys.subList(0, surveyCount))
+                        .build();
+    }
+}
