@@ -39,8 +39,8 @@ public final class ResultEncoding {
         } catch (JsonProcessingException e) {
             throw new InvalidInputException("The manifest is malformed: " + Mappers.describeError(e), e);
         }
-        if (manifest.formatVersion() != Manifest.FORMAT_VERSION) {
-            throw new InvalidInputException("The manifest has format_version=%d; this release reads only %d"
+        if (manifest.formatVersion() < 1 || manifest.formatVersion() > Manifest.FORMAT_VERSION) {
+            throw new InvalidInputException("The manifest has format_version=%d; this release reads 1 to %d"
                     .formatted(manifest.formatVersion(), Manifest.FORMAT_VERSION));
         }
         return new PublishedManifest<>(signed.computeHash(), manifest, signed);

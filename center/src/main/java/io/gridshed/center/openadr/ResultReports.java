@@ -1,6 +1,7 @@
 package io.gridshed.center.openadr;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.center.openadr.Messages.Interval;
@@ -10,6 +11,7 @@ import io.gridshed.center.openadr.Messages.Report;
 import io.gridshed.center.openadr.Messages.ReportResource;
 import io.gridshed.center.openadr.Messages.ValuesMap;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultTotals;
@@ -39,6 +41,9 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
     private OpenAdrObject createReport(String eventId, ResultVersion version) {
         EventManifest manifest = version.event().manifest();
         ResultTotals totals = manifest.totals();
+        Coverage coverage = totals.coverage();
+        boolean isEstimated =
+                manifest.stage() == ResultStage.PROVISIONAL || (coverage != null && coverage.estimatedShedWh() != 0);
         String name = manifest.eventId() + "-v" + manifest.version();
         var descriptor = new PayloadDescriptor(
                 Messages.REPORT_DESCRIPTOR,
@@ -48,15 +53,21 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
                 "SUMMED",
                 totals.computeMarginWh() / 1000.0,
                 CONFIDENCE_PERCENT);
-        List<ValuesMap> payloads = List.of(
+        List<ValuesMap> payloads = Lists.newArrayList(
                 createPayload(descriptor.payloadType(), -totals.shedWh() / 1000.0),
-                createPayload("DATA_QUALITY", manifest.stage() == ResultStage.PROVISIONAL ? "ESTIMATED" : "OK"),
+                createPayload("DATA_QUALITY", isEstimated ? "ESTIMATED" : "OK"),
                 createPayload("GRIDSHED_RESULT_VERSION", manifest.version()),
                 createPayload("GRIDSHED_RESULT_STAGE", manifest.stage()),
                 createPayload("GRIDSHED_RESULT_HASH", version.event().hash()),
                 createPayload(
                         "GRIDSHED_MISSING_REGION_COUNT",
                         manifest.missingRegions().size()));
+        if (coverage != null) {
+            payloads.add(createPayload(
+                    "GRIDSHED_COVERAGE_PERCENT",
+                    coverage.computeMeasuredPercent().doubleValue()));
+            payloads.add(createPayload("GRIDSHED_NO_MARGIN_KWH", coverage.noMarginShedWh() / 1000.0));
+        }
         var resource =
                 new ReportResource("AGGREGATED_REPORT", getWindow(version), List.of(new Interval(0, null, payloads)));
         return OpenAdrObject.newBuilder()

@@ -193,7 +193,8 @@ final class TestCenter implements Closeable {
     void publishResult(String eventId, ResultStage stage, long shedWh) {
         List<ResultVersion> versions = versionsByEventId.computeIfAbsent(eventId, _ -> new CopyOnWriteArrayList<>());
         int version = versions.size() + 1;
-        var totals = new ResultTotals(10, 10, shedWh, 0, shedWh - 500, shedWh + 500, 0, 0, 0, 0, Map.of());
+        var totals = new ResultTotals(
+                10, 10, shedWh, 0, shedWh - 500, shedWh + 500, 0, 0, 0, 0, Map.of(), null, null, null, null);
         var parameters = new VerificationParameters(
                 BaselineMethod.CONTROL_GROUP,
                 START,
@@ -218,7 +219,8 @@ final class TestCenter implements Closeable {
                 1,
                 "",
                 totals,
-                List.of());
+                List.of(),
+                null);
         var manifest = new EventManifest(
                 1, eventId, version, "", stage, "", START.plusSeconds(version), List.of(), List.of(), totals);
         PrivateKey key = context.secrets().readResultsKey();

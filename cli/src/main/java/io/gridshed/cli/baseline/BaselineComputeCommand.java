@@ -2,22 +2,17 @@ package io.gridshed.cli.baseline;
 
 import static io.gridshed.api.operator.Checks.checkInput;
 
-import com.google.common.collect.Lists;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.results.ResultText;
 import io.gridshed.cli.results.RowWriter;
-import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
-import io.gridshed.core.verification.Verifier;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -92,13 +87,16 @@ final class BaselineComputeCommand implements Callable<Integer> {
             split = "\\s*,\\s*",
             splitSynopsisLabel = ",",
             paramLabel = "ID",
-            description = "The devices that are batteries, and so are metered directly.")
+            description =
+                    "The devices that are batteries, which are compared only with each other, or metered directly.")
     private Set<String> batteryIds = Set.of();
 
     @Option(
             names = "--minimum-control-count",
             paramLabel = "N",
-            description = "Fall back to pjm_4_of_5 below N reporting controls (default: 1; a cluster uses 150).")
+            description =
+                    "Use the difference of the means, not their ratio, if the controls are fewer than N times the squared"
+                            + " coefficient of variation of the profiles (default: 1; a cluster uses 150).")
     private int minimumControlCount = 1;
 
     @Override
@@ -124,20 +122,16 @@ final class BaselineComputeCommand implements Callable<Integer> {
         table.devices().forEach((deviceId, builder) -> {
             boolean isBattery = batteryIds.contains(deviceId);
             readings.add(builder.buildReadings(participants.size()));
-            participants.add(new Participant(
+            participants.add(Participant.createUnregistered(
                     deviceId,
                     participants.size(),
-                    "",
-                    "",
                     isBattery ? Participant.BATTERY_TYPE : "",
                     isBattery ? 1 : 0,
-                    !controlIds.contains(deviceId),
-                    "",
-                    List.of()));
+                    !controlIds.contains(deviceId)));
         });
-        ResultTotals totals =
-                printRows(new Verifier(parameters), participants, new InMemoryReadings(readings), System.out);
-        System.err.println(ResultText.describeTotals(totals));
+        InMemoryResult result = InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
+        printRows(result.rows(), System.out);
+        System.err.println(ResultText.describeTotals(result.summary().computeTotals()));
         return ExitStatus.SUCCESS;
     }
 
@@ -164,25 +158,13 @@ final class BaselineComputeCommand implements Callable<Integer> {
         }
     }
 
-    private static ResultTotals printRows(
-            Verifier verifier, List<Participant> participants, ReadingLoader readings, OutputStream output)
-            throws IOException {
-        List<List<Participant>> pages = Lists.partition(participants, Verifier.PAGE_SIZE);
-        List<ControlSums> controlSums = pages.stream()
-                .map(page -> verifier.sumControls(page, readings))
-                .reduce(List.of(), ControlSums::mergeSums);
-        ResultSummary summary = new ResultSummary();
+    private static void printRows(List<ResultRow> rows, OutputStream output) throws IOException {
         try (RowWriter writer = new RowWriter(output, OUTPUT_COLUMNS)) {
-            for (List<Participant> page : pages) {
-                Verifier.VerifiedPage verified = verifier.computeRows(page, readings, controlSums);
-                summary.addSummary(ResultSummary.summarizePage(verified));
-                for (ResultRow row : verified.rows()) {
-                    if (row.participant().treated()) {
-                        writer.writeRow(row);
-                    }
+            for (ResultRow row : rows) {
+                if (row.participant().treated()) {
+                    writer.writeRow(row);
                 }
             }
         }
-        return summary.computeTotals();
     }
 }

@@ -10,6 +10,7 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.results.VersionHistory.RegionalChange;
 import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.ResultRow;
 import java.io.IOException;
@@ -57,20 +58,25 @@ final class DiffCommand extends OperatorCommand {
         checkInput(
                 earlierNumber >= 0 && earlierNumber <= manifest.version(),
                 "--from=%d must be from 0 to the later version, %d".formatted(earlierNumber, manifest.version()));
-        long earlierShedWh = earlierNumber == 0
-                ? 0
-                : history.getVersion(earlierNumber).event().manifest().totals().shedWh();
+        String earlierShed = earlierNumber == 0
+                ? "0.000 kWh"
+                : describeShed(
+                        history.getVersion(earlierNumber).event().manifest().totals());
         getErr().printf(
-                        "Version %d to %d: %s kWh to %s kWh. %s%n",
+                        "Version %d to %d: %s to %s. %s%n",
                         earlierNumber,
                         manifest.version(),
-                        formatKilowattHours(earlierShedWh),
-                        formatKilowattHours(manifest.totals().shedWh()),
+                        earlierShed,
+                        describeShed(manifest.totals()),
                         manifest.reason());
         Iterator<RegionalChange> changes =
                 history.streamChanges(earlierNumber, later).iterator();
         printResult(Map.of("changes", changes), _ -> printChanges(changes, System.out));
         return ExitStatus.SUCCESS;
+    }
+
+    private static String describeShed(ResultTotals totals) {
+        return formatKilowattHours(totals.shedWh()) + " kWh" + ResultText.describeCoverage(totals.coverage());
     }
 
     private void printChanges(Iterator<RegionalChange> changes, OutputStream output) {

@@ -101,7 +101,7 @@ final class ExportCommand extends OperatorCommand {
                         ? OutputStream.nullOutputStream()
                         : Files.newOutputStream(directory.resolve(ExportLayout.READINGS_FILE));
                 CsvWriter pages = new CsvWriter(pagesOutput, ExportLayout.PAGE_COLUMNS);
-                RowWriter rows = new RowWriter(rowsOutput, ExportLayout.ROW_COLUMNS);
+                RowWriter rows = new RowWriter(rowsOutput, ExportLayout.listRowColumns(manifest));
                 CsvWriter readings = new CsvWriter(readingsOutput, ExportLayout.READING_COLUMNS);
                 Stream<Evidence> evidence = scope.isWithoutReadings
                         ? client.streamRows(manifest, false).map(page -> new Evidence(page, List.of()))

@@ -1,6 +1,7 @@
 package io.gridshed.cli.results;
 
 import com.google.common.collect.ImmutableList;
+import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.RowCodec;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,12 +16,16 @@ record ExportLayout(Path directory) {
     static final String READINGS_FILE = "readings.csv";
 
     static final List<String> PAGE_COLUMNS = List.of("page", "root");
-    static final List<String> ROW_COLUMNS = ImmutableList.<String>builder()
-            .addAll(RowCodec.COLUMNS)
-            .add(RowWriter.ROW_HASH_COLUMN)
-            .build();
+
     static final List<String> READING_COLUMNS =
             List.of("device_id", "interval_start", "interval_seconds", "energy_wh", "flags");
+
+    static List<String> listRowColumns(Manifest manifest) {
+        return ImmutableList.<String>builder()
+                .addAll(RowCodec.listColumns(manifest.formatVersion()))
+                .add(RowWriter.ROW_HASH_COLUMN)
+                .build();
+    }
 
     /** Returns the directory of one of the center's versions. */
     Path getVersionDirectory(int version) {

@@ -86,7 +86,8 @@ final class ExportedPages implements Closeable {
             readPageRoots(
                     new Cursor(directory.resolve(ExportLayout.PAGES_FILE), ExportLayout.PAGE_COLUMNS, closer),
                     manifest);
-            rowCursor = new Cursor(directory.resolve(ExportLayout.ROWS_FILE), ExportLayout.ROW_COLUMNS, closer);
+            rowCursor = new Cursor(
+                    directory.resolve(ExportLayout.ROWS_FILE), ExportLayout.listRowColumns(manifest), closer);
             readingCursor = hasReadings
                     ? new Cursor(directory.resolve(ExportLayout.READINGS_FILE), ExportLayout.READING_COLUMNS, closer)
                     : null;
@@ -118,7 +119,7 @@ final class ExportedPages implements Closeable {
             List<String> cells = rowCursor.columns.stream()
                     .map(CsvReader.Column::getOptionalText)
                     .toList();
-            List<String> fields = cells.subList(0, RowCodec.COLUMNS.size());
+            List<String> fields = cells.subList(0, cells.size() - 1);
             HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(fields));
             if (!leaf.toString().equals(cells.getLast())) {
                 throw rowCursor.createFinding(

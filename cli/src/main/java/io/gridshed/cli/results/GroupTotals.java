@@ -1,8 +1,7 @@
 package io.gridshed.cli.results;
 
 import io.gridshed.api.csv.CsvWriter;
-import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.RowSums;
 import io.gridshed.core.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +26,7 @@ final class GroupTotals {
 
     private record Group(String level, String region, String name) {}
 
-    private final Map<Group, ResultSummary> summaries =
+    private final Map<Group, RowSums> summaries =
             new TreeMap<>(Comparator.comparingInt((Group group) -> LEVELS.indexOf(group.level))
                     .thenComparing(Group::region)
                     .thenComparing(Group::name));
@@ -41,23 +40,23 @@ final class GroupTotals {
                 new Group("region", region, ""),
                 new Group("device_type", "", row.participant().deviceType()),
                 new Group("feeder", region, row.participant().feeder()))) {
-            summaries.computeIfAbsent(group, _ -> new ResultSummary()).addRow(row);
+            summaries.computeIfAbsent(group, _ -> new RowSums()).addRow(row);
         }
     }
 
     String formatCsv() throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (CsvWriter csv = new CsvWriter(output, COLUMNS)) {
-            for (Map.Entry<Group, ResultSummary> entry : summaries.entrySet()) {
-                ResultTotals totals = entry.getValue().computeTotals();
+            for (Map.Entry<Group, RowSums> entry : summaries.entrySet()) {
+                RowSums totals = entry.getValue();
                 csv.addText(entry.getKey().level)
                         .addText(entry.getKey().region)
                         .addText(entry.getKey().name)
-                        .addNumber(totals.treatedCount())
-                        .addNumber(totals.shedWh())
-                        .addNumber(totals.reboundWh())
-                        .addNumber(totals.grossDischargeWh())
-                        .addNumber(totals.missingIntervalCount())
+                        .addNumber(totals.getTreatedCount())
+                        .addNumber(totals.getShedWh())
+                        .addNumber(totals.getReboundWh())
+                        .addNumber(totals.getGrossDischargeWh())
+                        .addNumber(totals.getMissingIntervalCount())
                         .endRow();
             }
         }

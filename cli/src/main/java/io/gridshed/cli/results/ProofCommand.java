@@ -16,6 +16,7 @@ import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -92,15 +93,20 @@ final class ProofCommand extends OperatorCommand {
         out.println();
         out.printf(format, "INTERVAL_START", "PERIOD", "ENERGY_WH", "BASELINE_WH", "FLAGS");
         DeviceReadings readings = proof.readings();
+        List<@Nullable Double> baselinesWh = new ArrayList<>(proof.baselineWh());
+        if (proof.rampInBaselineWh() != null) {
+            baselinesWh.addAll(0, proof.rampInBaselineWh());
+        }
         for (int index = 0; index < readings.intervalOffsets().length; index++) {
             int offset = readings.intervalOffsets()[index];
-            Double baselineWh = offset >= 0 && offset < proof.baselineWh().size()
-                    ? proof.baselineWh().get(offset)
-                    : null;
+            int position = offset - parameters.computeMeasuredRange().start();
+            Double baselineWh = position >= 0 && position < baselinesWh.size() ? baselinesWh.get(position) : null;
+            boolean isExcluded = proof.row().participant().excludedIntervals().stream()
+                    .anyMatch(range -> range.countIntervalsWithin(offset, offset + 1) > 0);
             out.printf(
                     format,
                     OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
-                    offset < 0 ? "history" : offset < parameters.countWindowIntervals() ? "event" : "after",
+                    isExcluded ? "excluded" : parameters.findPeriod(offset),
                     readings.energyWh()[index],
                     baselineWh == null ? "" : String.format(Locale.ROOT, "%.3f", baselineWh),
                     ResultText.formatReadingFlags(readings.flags()[index]));

@@ -2,8 +2,8 @@ package io.gridshed.cli.results;
 
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.results.RowSums;
 import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.ResultRow;
@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the rows of one exported regional version against its authenticated manifest, a page at a time. */
 record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter progressOutput) {
@@ -29,7 +31,7 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
                         verifier.sumControls(page.listParticipants(), new InMemoryReadings(page.readings())));
             }
         }
-        ResultSummary summary = new ResultSummary();
+        ResultSummary summary = new ResultSummary(manifest.parameters());
         progress = new PageProgress(progressOutput, "Recomputing", manifest);
         try (ExportedPages pages = new ExportedPages(directory, manifest, true)) {
             for (; pages.hasNextPage(); progress.finishPage()) {
@@ -43,21 +45,22 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
         }
         compareField("totals", manifest.totals(), summary.computeTotals());
         compareField("strata", manifest.strata(), summary.summarizeStrata(controlSums));
+        compareField("intervals", manifest.intervals(), summary.summarizeIntervals());
     }
 
     /** Authenticates the rows and checks their sums, which is all that is possible without the readings. */
     void checkRows(Consumer<ResultRow> rowListener) throws IOException {
-        ResultSummary summary = new ResultSummary();
+        RowSums sums = new RowSums();
         PageProgress progress = new PageProgress(progressOutput, "Checking", manifest);
         try (ExportedPages pages = new ExportedPages(directory, manifest, false)) {
             for (; pages.hasNextPage(); progress.finishPage()) {
-                pages.readPage().rows().forEach(rowListener.andThen(summary::addRow));
+                pages.readPage().rows().forEach(rowListener.andThen(sums::addRow));
             }
         }
-        ResultTotals sums = summary.computeTotals();
-        compareField("totals.treated_count", manifest.totals().treatedCount(), sums.treatedCount());
-        compareField("totals.shed_wh", manifest.totals().shedWh(), sums.shedWh());
-        compareField("totals.rebound_wh", manifest.totals().reboundWh(), sums.reboundWh());
+
+        compareField("totals.treated_count", manifest.totals().treatedCount(), sums.getTreatedCount());
+        compareField("totals.shed_wh", manifest.totals().shedWh(), sums.getShedWh());
+        compareField("totals.rebound_wh", manifest.totals().reboundWh(), sums.getReboundWh());
     }
 
     private void compareRows(ExportedPages.Page page, List<ResultRow> recomputedRows) {
@@ -73,8 +76,8 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
         }
     }
 
-    private void compareField(String name, Object stated, Object recomputed) {
-        if (!stated.equals(recomputed)) {
+    private void compareField(String name, @Nullable Object stated, @Nullable Object recomputed) {
+        if (!Objects.equals(stated, recomputed)) {
             throw new AuditFinding(
                     directory.resolve(ExportLayout.MANIFEST_FILE),
                     "%s is %s, but the rows give %s".formatted(name, stated, recomputed));

@@ -2,7 +2,10 @@ package io.gridshed.cli.results;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.results.Coverage;
+import io.gridshed.core.results.ReducedHoldout;
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.RampShed;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -10,7 +13,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -41,15 +46,30 @@ public final class ResultText {
         return localTime.atZone(timeZone).toInstant();
     }
 
-    /** Returns one line with the shed, its confidence interval if it has one, the rebound and the flags. */
+    /** Returns one line with the shed, its confidence interval if it has one, its coverage, the ramps, the rebound and the flags. */
     public static String describeTotals(ResultTotals totals) {
         StringBuilder text = new StringBuilder("Shed " + formatKilowattHours(totals.shedWh()) + " kWh");
-        if (totals.standardErrorWh() > 0) {
+        if (totals.hasConfidenceInterval()) {
             text.append(" (95%% interval %s to %s)"
                     .formatted(formatKilowattHours(totals.shedLowWh()), formatKilowattHours(totals.shedHighWh())));
         }
-        text.append(" by %d devices, with %d controls; rebound %s kWh"
-                .formatted(totals.treatedCount(), totals.controlCount(), formatKilowattHours(totals.reboundWh())));
+        text.append(" by %d devices, with %d controls".formatted(totals.treatedCount(), totals.controlCount()));
+        listQualifications(totals.coverage())
+                .forEach(qualification -> text.append("; ").append(qualification));
+        ReducedHoldout holdout = totals.reducedHoldout();
+        if (holdout != null) {
+            text.append("; commanding %d holdout devices raised the standard error from %s to %s kWh"
+                    .formatted(
+                            holdout.commandedCount(),
+                            formatKilowattHours(holdout.fullHoldoutStandardErrorWh()),
+                            formatKilowattHours(totals.standardErrorWh())));
+        }
+        RampShed ramps = totals.ramps();
+        if (ramps != null && !ramps.equals(RampShed.NONE)) {
+            text.append("; outside the window, ramp-in %s kWh and ramp-out %s kWh"
+                    .formatted(formatKilowattHours(ramps.rampInShedWh()), formatKilowattHours(ramps.rampOutShedWh())));
+        }
+        text.append("; rebound %s kWh".formatted(formatKilowattHours(totals.reboundWh())));
         if (!totals.flagCounts().isEmpty()) {
             text.append("; flagged: ")
                     .append(totals.flagCounts().entrySet().stream()
@@ -57,6 +77,31 @@ public final class ResultText {
                             .collect(Collectors.joining(", ")));
         }
         return text.toString();
+    }
+
+    /** Returns the text that follows a total which is shown by itself: empty, or a space and a bracketed list. */
+    static String describeCoverage(@Nullable Coverage coverage) {
+        List<String> qualifications = listQualifications(coverage);
+        return qualifications.isEmpty() ? "" : " [" + String.join("; ", qualifications) + "]";
+    }
+
+    private static List<String> listQualifications(@Nullable Coverage coverage) {
+        List<String> qualifications = new ArrayList<>();
+        if (coverage == null) {
+            return qualifications;
+        }
+        if (coverage.lacksIntervals()) {
+            qualifications.add("covers " + coverage.computeMeasuredPercent() + "% of the devices' intervals"
+                    + (coverage.unfinishedIntervalCount() > 0 ? ", and the window's last interval had not ended" : ""));
+        }
+        if (coverage.estimatedShedWh() != 0) {
+            qualifications.add(formatKilowattHours(coverage.estimatedShedWh()) + " kWh estimated from runtime");
+        }
+        if (coverage.noMarginDeviceCount() > 0) {
+            qualifications.add("no confidence interval for %s kWh of %d devices"
+                    .formatted(formatKilowattHours(coverage.noMarginShedWh()), coverage.noMarginDeviceCount()));
+        }
+        return qualifications;
     }
 
     static String formatKilowattHours(long wattHours) {

@@ -95,12 +95,13 @@ final class ShowCommand extends OperatorCommand {
                     regional.totals().treatedCount(),
                     regional.totals().controlCount(),
                     formatKilowattHours(regional.totals().shedWh()),
-                    regional.totals().standardErrorWh() == 0
-                            ? "-"
-                            : formatKilowattHours(regional.totals().computeMarginWh()),
+                    regional.totals().hasConfidenceInterval()
+                            ? formatKilowattHours(regional.totals().computeMarginWh())
+                            : "-",
                     formatKilowattHours(regional.totals().reboundWh()),
                     regional.parameters().windowStart() + " to "
-                            + regional.parameters().windowEnd());
+                            + regional.parameters().windowEnd()
+                            + ResultText.describeCoverage(regional.totals().coverage()));
         }
         out.println();
         out.println(ResultText.PRECISION_NOTE);
@@ -123,7 +124,9 @@ final class ShowCommand extends OperatorCommand {
                     manifest.publishedAt().truncatedTo(ChronoUnit.SECONDS),
                     formatKilowattHours(manifest.totals().shedWh()),
                     published.hash().substring(0, 12),
-                    manifest.reason() + missingRegions);
+                    manifest.reason()
+                            + missingRegions
+                            + ResultText.describeCoverage(manifest.totals().coverage()));
         });
     }
 }

@@ -1,8 +1,12 @@
 package io.gridshed.cli.results;
 
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.ResultStage;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code statement.json}.
@@ -20,13 +24,21 @@ record Statement(
         long shedWh,
         long adjustmentWh,
         List<SettledEvent> events) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final String FILE_NAME = "statement.json";
+
+    Statement {
+        requireNonNull(firstPeriodStart, "first_period_start is missing");
+        requireNonNull(periodStart, "period_start is missing");
+        requireNonNull(periodEnd, "period_end is missing");
+        requireNonNull(events, "events is missing");
+    }
 
     /**
      * @param inPeriod whether the event counts toward {@code shedWh}, rather than {@code adjustmentWh}
      * @param previousVersion the version in the previous statement, or 0
      * @param differenceWh what this statement adds to the event's settled shed
+     * @param coverage that of the settled version; null in method version 1
      */
     record SettledEvent(
             String eventId,
@@ -36,5 +48,11 @@ record Statement(
             String hash,
             ResultStage stage,
             List<String> missingRegions,
-            long differenceWh) {}
+            long differenceWh,
+            @Nullable Coverage coverage) {
+        SettledEvent {
+            requireNonNull(eventId, "event_id is missing");
+            requireNonNull(hash, "hash is missing");
+        }
+    }
 }

@@ -4,7 +4,6 @@ import static io.gridshed.api.operator.Checks.checkInput;
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.gridshed.api.csv.CsvWriter;
@@ -187,7 +186,8 @@ final class StatementCommand extends OperatorCommand {
                 version.event().hash(),
                 manifest.stage(),
                 manifest.missingRegions(),
-                totalDifferenceWh);
+                totalDifferenceWh,
+                manifest.totals().coverage());
     }
 
     private void writeHomes(Path file) throws IOException {
@@ -230,11 +230,12 @@ final class StatementCommand extends OperatorCommand {
         for (SettledEvent event : statement.events()) {
             if (event.version() != event.previousVersion()) {
                 out.printf(
-                        "  %s, version %d (%s): %s kWh%s%s%n",
+                        "  %s, version %d (%s): %s kWh%s%s%s%n",
                         event.eventId(),
                         event.version(),
                         event.stage(),
                         formatKilowattHours(event.differenceWh()),
+                        ResultText.describeCoverage(event.coverage()),
                         event.inPeriod() ? "" : " as an adjustment to version " + event.previousVersion(),
                         event.missingRegions().isEmpty() ? "" : "; MISSING REGIONS " + event.missingRegions());
             }
@@ -245,15 +246,12 @@ final class StatementCommand extends OperatorCommand {
         checkInput(Files.isRegularFile(file), "--previous: " + file + " does not exist");
         Statement statement;
         try {
-            statement = Mappers.JSON
-                    .readerFor(Statement.class)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(file.toFile());
+            statement = Mappers.JSON.readValue(file.toFile(), Statement.class);
         } catch (JsonProcessingException e) {
             throw new InvalidInputException(file + ": " + Mappers.describeError(e), e);
         }
         checkInput(
-                statement.formatVersion() == Statement.FORMAT_VERSION,
+                statement.formatVersion() >= 1 && statement.formatVersion() <= Statement.FORMAT_VERSION,
                 file + ": format_version=" + statement.formatVersion() + " is not supported");
         return statement;
     }

@@ -189,7 +189,7 @@ class AuditTest {
         assertThat(text).contains("curtail@2026-08-14T16:00:00Z#", "release:event_end@", "corrected", "Merkle path");
         assertThat(runAudit(Files.writeString(file, json)).getSuccessfulOutput())
                 .contains("device " + DEVICE_ID);
-        assertThat(runAudit(Files.writeString(file, json.replace(" 4000,", " 400,")))
+        assertThat(runAudit(Files.writeString(file, json.replaceFirst("(energy_wh.*) 4000,", "$1 400,")))
                         .out())
                 .contains("FAILED", "input_hash");
         assertThat(runAudit(Files.writeString(file, json.replace("\"shed_wh\" : -", "\"shed_wh\" : ")))

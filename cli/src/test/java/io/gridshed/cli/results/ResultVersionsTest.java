@@ -287,7 +287,10 @@ class ResultVersionsTest {
         assertThat(cluster.auditEntries).singleElement().asString().contains("request_results", "E1", "Dispute 17");
     }
 
-    /** Under a day-matching method every credited interval earns exactly 1000 Wh, so the sums count intervals. */
+    /**
+     * Under a day-matching method every credited interval earns exactly 1000 Wh, so the sums count intervals. By sha256sum,
+     * the draws of the two shared hours fall on commanded minute 19 of 50 and 31 of 60, both of the later event.
+     */
     @Test
     void creditsEachIntervalToOneOfSeveralOverlappingEvents() throws IOException {
         startCluster("north");

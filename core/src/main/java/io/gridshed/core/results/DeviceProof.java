@@ -2,28 +2,46 @@ package io.gridshed.core.results;
 
 import io.gridshed.core.results.MerkleTree.PathStep;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
+import io.gridshed.core.verification.ArmSums;
 import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that is needed to check one device's row against a signed manifest, without any other device's data.
  *
- * @param baselineWh the baseline of each interval of the window and the rebound period; null where undefined
- * @param controlSums the sums of the device's stratum
+ * @param baselineWh the baseline of each interval from the window's start to the end of the rebound period; null where
+ *     undefined
+ * @param rampInBaselineWh the same for the ramp-in; null in method version 1
+ * @param controlSums see {@link #selectControlSums}
  */
 public record DeviceProof(
         SignedManifest manifest,
         ResultRow row,
         DeviceReadings readings,
         List<@Nullable Double> baselineWh,
+        @Nullable List<@Nullable Double> rampInBaselineWh,
         List<ControlSums> controlSums,
         List<PathStep> merklePath) {
+
+    /** Returns the sums of the device's stratum and, if that lacks controls, of the other strata of its device type. */
+    public static List<ControlSums> selectControlSums(List<ControlSums> allSums, Participant device) {
+        boolean isPooled = needsPooledControls(allSums, device);
+        return allSums.stream()
+                .filter(sums -> {
+                    ArmSums arms = sums.arms();
+                    return sums.key().stratum() == device.stratum()
+                            || (isPooled && arms != null && arms.deviceType().equals(device.deviceType()));
+                })
+                .toList();
+    }
 
     /**
      * Recomputes the row, and describes the first defect. The caller checks the manifest's signature.
@@ -38,11 +56,16 @@ public record DeviceProof(
         if (!readings.computeInputHash().equals(row.inputHash())) {
             return Optional.of("the readings do not have the row's input_hash=" + row.inputHash());
         }
+        boolean isPooled = needsPooledControls(controlSums, row.participant());
         List<String> expectedSums = parsedManifest.strata().stream()
-                .filter(stratum -> stratum.stratum() == row.participant().stratum())
+                .filter(stratum -> stratum.stratum() == row.participant().stratum()
+                        || (isPooled && row.participant().deviceType().equals(stratum.deviceType())))
                 .map(StratumSummary::controlSumsHash)
                 .toList();
-        if (!controlSums.stream().map(ControlSums::computeHash).toList().equals(expectedSums)) {
+        if (!controlSums.stream()
+                .map(sums -> sums.computeHash(parsedManifest.parameters()))
+                .toList()
+                .equals(expectedSums)) {
             return Optional.of("control_sums differ from those that the manifest lists for the stratum");
         }
         Verifier.Explanation recomputed = new Verifier(parsedManifest.parameters())
@@ -52,7 +75,13 @@ public record DeviceProof(
             return Optional.of("the row has " + RowCodec.describeDifference(row, recomputed.row()));
         }
         return recomputed.baselineWh().equals(baselineWh)
+                        && Objects.equals(recomputed.rampInBaselineWh(), rampInBaselineWh)
                 ? Optional.empty()
                 : Optional.of("baseline_wh differs from the recomputed baseline");
+    }
+
+    private static boolean needsPooledControls(List<ControlSums> allSums, Participant device) {
+        return allSums.stream()
+                .anyMatch(sums -> sums.key().stratum() == device.stratum() && sums.needsPooledControls());
     }
 }

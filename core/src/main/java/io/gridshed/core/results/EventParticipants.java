@@ -1,5 +1,6 @@
 package io.gridshed.core.results;
 
+import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import io.gridshed.core.device.DeviceRegistry;
@@ -7,6 +8,7 @@ import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -15,9 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Derives the two arms of an event from the control log, one page at a time. Thread-safe. */
@@ -27,6 +27,8 @@ public final class EventParticipants {
 
     private record Command(RoaringBitmap devices, String description) {}
 
+    private final RegionEvent event;
+    private final EventFacts facts;
     private final DeviceRegistry registry;
     private final Strata strata;
     private final RoaringBitmap treated;
@@ -40,13 +42,15 @@ public final class EventParticipants {
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
+        this.event = event;
         this.registry = registry;
+        facts = parameters.resolveEventFacts();
         strata = Strata.fromDesign(event.design());
         treated = event.selectedDevices();
         participants = parameters.method() == BaselineMethod.CONTROL_GROUP
                 ? RoaringBitmap.or(treated, strata.getCandidates())
                 : treated;
-        ownership = new IntervalOwnership(event, otherEvents, parameters);
+        ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         for (AssignmentChange change : event.changes()) {
             String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
             String cause = AssignmentChange.formatCause(change.cause());
@@ -56,6 +60,29 @@ public final class EventParticipants {
         commands.removeIf(command -> command.devices.isEmpty());
     }
 
+    /** @param cutMillis the region time at which the version's readings are taken */
+    public static EventFacts describeEvent(RegionEvent event, int intervalSeconds, long cutMillis) {
+        long intervalMillis = intervalSeconds * 1000L;
+        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        int rampInCount = Math.toIntExact((window.startMillis() - window.rampInStartMillis()) / intervalMillis);
+        int windowCount = Math.toIntExact((window.endMillis() - window.startMillis()) / intervalMillis);
+        Strata strata = Strata.fromDesign(event.design());
+        RoaringBitmap usedHoldout = RoaringBitmap.and(new RoaringBitmap(), event.selectedDevices());
+        List<Integer> firstIntervals = new ArrayList<>();
+        List<Integer> usedHoldoutCounts = new ArrayList<>();
+        for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
+            long surveyOffset = Math.floorDiv(event.design().getSurveyMillis() - window.startMillis(), intervalMillis);
+            firstIntervals.add(Math.clamp(surveyOffset, -rampInCount, windowCount));
+            usedHoldoutCounts.add(RoaringBitmap.andCardinality(strata.getMembers(stratum), usedHoldout));
+        }
+        return new EventFacts(
+                rampInCount,
+                Math.toIntExact((window.rampOutEndMillis() - window.endMillis()) / intervalMillis),
+                Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
+                firstIntervals,
+                usedHoldoutCounts);
+    }
+
     public int countPages() {
         return participants.isEmpty() ? 0 : participants.last() / PAGE_SIZE + 1;
     }
@@ -63,8 +90,8 @@ public final class EventParticipants {
     /**
      * Returns the participants of a page.
      *
-     * @param previousRows the same page of the preceding version. A device keeps the home and feeder that it had
-     *     there, so that a later change of the registry does not move a payment.
+     * @param previousRows the same page of the preceding version. A device keeps the home, feeder and metering that it
+     *     had there, so that a later change of the registry does not move a payment.
      */
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
         int firstIndex = pageIndex * PAGE_SIZE;
@@ -72,12 +99,12 @@ public final class EventParticipants {
         Arrays.fill(stratumIndexes, NO_STRATUM);
         for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
             int stratumIndex = stratum;
-            forEachInPage(strata.getMembers(stratum), firstIndex, slot -> stratumIndexes[slot] = stratumIndex);
+            forEachSlot(strata.getMembers(stratum), firstIndex, slot -> stratumIndexes[slot] = stratumIndex);
         }
         String[] histories = new String[PAGE_SIZE];
         Arrays.fill(histories, "");
         for (Command command : commands) {
-            forEachInPage(
+            forEachSlot(
                     command.devices,
                     firstIndex,
                     slot -> histories[slot] = histories[slot].isEmpty()
@@ -87,36 +114,45 @@ public final class EventParticipants {
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
+        List<List<Assignment>> assignments = ownership.listAssignments(firstIndex);
         List<Participant> page = new ArrayList<>();
-        forEachInPage(
+        forEachSlot(
                 participants,
                 firstIndex,
-                slot -> page.add(
-                        createParticipant(firstIndex + slot, stratumIndexes[slot], histories[slot], previous[slot])));
+                slot -> page.add(createParticipant(
+                        firstIndex + slot,
+                        stratumIndexes[slot],
+                        histories[slot],
+                        assignments.get(slot),
+                        previous[slot])));
         return page;
     }
 
     private Participant createParticipant(
-            int deviceIndex, int stratum, String history, @Nullable Participant previous) {
+            int deviceIndex,
+            int stratum,
+            String history,
+            List<Assignment> assignments,
+            @Nullable Participant previous) {
         DeviceType type = stratum == NO_STRATUM ? registry.getDeviceType(deviceIndex) : strata.getDeviceType(stratum);
-        return new Participant(
+        var member = new IntervalOwnership.Member(
                 registry.getDeviceId(deviceIndex),
+                treated.contains(deviceIndex),
+                event.design().getSurveyMillis(),
+                facts.findFirstInterval(stratum));
+        IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments);
+        String metering = previous == null ? null : previous.metering();
+        return new Participant(
+                member.deviceId(),
                 deviceIndex,
                 previous == null ? registry.getHomeId(deviceIndex) : previous.homeId(),
                 previous == null ? registry.getFeeder(deviceIndex) : previous.feeder(),
                 type.getExternalName(),
                 stratum,
-                treated.contains(deviceIndex),
+                member.isTreated(),
                 history,
-                ownership.findExcludedIntervals(deviceIndex));
-    }
-
-    /** Passes each member's position in the page that starts at {@code firstIndex} to {@code action}. */
-    private static void forEachInPage(RoaringBitmap devices, int firstIndex, IntConsumer action) {
-        PeekableIntIterator iterator = devices.getIntIterator();
-        iterator.advanceIfNeeded(firstIndex);
-        while (iterator.hasNext() && iterator.peekNext() < firstIndex + PAGE_SIZE) {
-            action.accept(iterator.next() - firstIndex);
-        }
+                shares.excludedIntervals(),
+                metering == null ? registry.getMeteringKind(deviceIndex).getExternalName() : metering,
+                shares.handoverSeconds());
     }
 }

@@ -1,40 +1,66 @@
 package io.gridshed.core.results;
 
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 
-/** The credited period of an event: from its start to its end or cancel, rounded outward to the interval grid. */
-public record EventWindow(long startMillis, long endMillis) {
-    /** Returns an empty window for an event that was cancelled before its start. */
+/**
+ * The credited period of an event, from its start to its end or cancel as the region applied them, and the ramps around
+ * it. All are rounded outward to the interval grid.
+ */
+public record EventWindow(long rampInStartMillis, long startMillis, long endMillis, long rampOutEndMillis) {
+    /** Returns an empty window for an event that ended before its start. It may still have ramps. */
     public static EventWindow computeWindow(RegionEvent event, int intervalSeconds) {
         long intervalMillis = intervalSeconds * 1000L;
-        long startMillis = event.getSpec().getStartMillis();
-        long endMillis = event.getSpec().getEndMillis();
-        if (event.getCancelMillis() != 0) {
-            endMillis = Math.min(endMillis, event.getCancelMillis());
-        }
-        if (endMillis <= startMillis) {
+        var times = new CommandTimes(event);
+        long hardEndMillis = times.getHardEndMillis();
+        long beginMillis = event.changes().stream()
+                .filter(change -> !change.addedDevices().isEmpty())
+                .mapToLong(times::getBeginMillis)
+                .findFirst()
+                .orElse(hardEndMillis);
+        boolean hasCurtailed = beginMillis < hardEndMillis;
+        long startMillis = roundDown(times.getStartMillis(), intervalMillis);
+        long endMillis = roundUp(times.getEndMillis(), intervalMillis);
+        if (times.getEndMillis() <= times.getStartMillis()) {
             long lastChangeMillis = Math.max(
                     event.getCancelMillis(), event.revisions().getFirst().timeMillis());
-            long gridMillis = Math.floorDiv(lastChangeMillis, intervalMillis) * intervalMillis;
-            return new EventWindow(gridMillis, gridMillis);
+            startMillis = hasCurtailed ? endMillis : roundDown(lastChangeMillis, intervalMillis);
+            endMillis = startMillis;
         }
         return new EventWindow(
-                Math.floorDiv(startMillis, intervalMillis) * intervalMillis,
-                Math.ceilDiv(endMillis, intervalMillis) * intervalMillis);
+                hasCurtailed ? Math.min(startMillis, roundDown(beginMillis, intervalMillis)) : startMillis,
+                startMillis,
+                endMillis,
+                hasCurtailed ? Math.max(endMillis, roundUp(hardEndMillis, intervalMillis)) : endMillis);
     }
 
-    /** Returns the local dates that the window touches. */
+    /** Returns whether this window and another result's share an interval. Ramps do not count. */
+    public boolean overlapsWindow(VerificationParameters other) {
+        return Math.max(startMillis, other.windowStart().toEpochMilli())
+                < Math.min(endMillis, other.windowEnd().toEpochMilli());
+    }
+
+    /** Returns the local dates that the window and its ramps touch. */
     public List<LocalDate> listDates(ZoneId timeZone) {
-        if (startMillis == endMillis) {
+        if (rampInStartMillis == rampOutEndMillis) {
             return List.of();
         }
-        LocalDate lastDate = LocalDate.ofInstant(Instant.ofEpochMilli(endMillis - 1), timeZone);
-        return LocalDate.ofInstant(Instant.ofEpochMilli(startMillis), timeZone)
+        LocalDate lastDate = LocalDate.ofInstant(Instant.ofEpochMilli(rampOutEndMillis - 1), timeZone);
+        return LocalDate.ofInstant(Instant.ofEpochMilli(rampInStartMillis), timeZone)
                 .datesUntil(lastDate.plusDays(1))
                 .toList();
+    }
+
+    private static long roundDown(long millis, long intervalMillis) {
+        return Math.floorDiv(millis, intervalMillis) * intervalMillis;
+    }
+
+    private static long roundUp(long millis, long intervalMillis) {
+        return Math.ceilDiv(millis, intervalMillis) * intervalMillis;
     }
 }

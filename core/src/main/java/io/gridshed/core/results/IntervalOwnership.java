@@ -1,110 +1,203 @@
 package io.gridshed.core.results;
 
-import io.gridshed.core.region.AssignmentChange;
+import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Decides which intervals of a device belong to another event, so that none is credited twice.
+ * Decides which intervals of a device belong to another event, so that no reading is credited twice.
  *
- * <p>An interval belongs to the event whose curtailment of the device began last before the interval's end or, if none
- * had begun, to the one that selected the device first, among those whose window contains the interval. No log entry
- * after the end of an event's window changes the outcome for that window, so versions with different cuts agree.
+ * <p>An interval belongs to the event that commanded the device in it. Among several, it is drawn with a probability
+ * proportional to their commanded times: any fixed rule would move the shed of all devices that one round displaces in
+ * the same direction. An interval without a command belongs to the event that curtailed the device last or, before that,
+ * to the one that selected it first. No log entry after an interval's end takes it from an event, and the draw is a hash,
+ * so versions with different cuts agree.
  *
- * <p>A concurrent event keeps the device after its own window, because the device's restore and rebound would bias this
- * event's rows and control group. An event that had finished before this one's survey does not: its devices were
- * divided between the arms at random.
+ * <p>A control that a concurrent event curtails leaves the control group for good, because it rebounds afterwards. One
+ * of an event that had finished before the survey is left out only while it was commanded: such devices were divided
+ * between the arms at random.
  */
 final class IntervalOwnership {
-    /** @param claimEndOffset where the event's claims on its devices end */
-    private record EventExtent(RegionEvent event, int startOffset, int endOffset, int claimEndOffset) {}
+    private static final int OWN_EVENT_INDEX = 0;
 
-    /** One addition of a device to an event, which takes effect in the interval at {@code firstOffset}. */
-    private record Claim(EventExtent extent, long logIndex, int firstOffset) {}
+    /** The values of {@link io.gridshed.core.verification.Participant}'s fields of the same names. */
+    record Shares(List<IntervalRange> excludedIntervals, int handoverSeconds) {}
+
+    /**
+     * @param surveyMillis when the device's stratum was surveyed
+     * @param firstOffset the first interval in which that stratum is measured
+     */
+    record Member(String deviceId, boolean isTreated, long surveyMillis, int firstOffset) {}
+
+    /** @param measured the offsets from the event's ramp-in to the end of its rebound period */
+    private record EventExtent(RegionEvent event, IntervalRange measured) {}
 
     private final VerificationParameters parameters;
-    private final EventExtent ownExtent;
-    private final List<EventExtent> otherExtents;
+    private final IntervalRange measured;
+    private final List<EventExtent> extents = new ArrayList<>();
 
-    IntervalOwnership(RegionEvent event, List<RegionEvent> otherEvents, VerificationParameters parameters) {
+    IntervalOwnership(
+            RegionEvent event,
+            List<RegionEvent> otherEvents,
+            RoaringBitmap participants,
+            VerificationParameters parameters) {
         this.parameters = parameters;
-        ownExtent = computeExtent(event, true);
-        otherExtents = otherEvents.stream()
-                .map(other ->
-                        computeExtent(other, !other.wasFinishedBy(event.design().getSurveyMillis())))
-                .filter(extent -> extent.claimEndOffset > 0 && extent.startOffset < parameters.countMeasuredIntervals())
+        measured = parameters.computeMeasuredRange();
+        extents.add(new EventExtent(event, measured));
+        for (RegionEvent other : otherEvents) {
+            EventWindow window = EventWindow.computeWindow(other, parameters.intervalSeconds());
+            var range = new IntervalRange(
+                    computeOffset(window.rampInStartMillis()),
+                    computeOffset(window.rampOutEndMillis()) + parameters.countReboundIntervals());
+            if (range.countIntervalsWithin(measured.start(), measured.end()) > 0
+                    && RoaringBitmap.intersects(participants, other.selectedDevices())) {
+                extents.add(new EventExtent(other, range));
+            }
+        }
+    }
+
+    /** Returns the assignments of each slot of a page, in log order. All are empty if no other event has a device there. */
+    List<List<Assignment>> listAssignments(int firstIndex) {
+        List<List<Assignment>> bySlot = Stream.<List<Assignment>>generate(ArrayList::new)
+                .limit(PAGE_SIZE)
                 .toList();
+        boolean isShared = false;
+        for (int eventIndex = OWN_EVENT_INDEX + 1; eventIndex < extents.size(); eventIndex++) {
+            RegionEvent other = extents.get(eventIndex).event;
+            if (other.selectedDevices().intersects(firstIndex, (long) firstIndex + PAGE_SIZE)) {
+                Assignment.collectAssignments(other, eventIndex, firstIndex, bySlot);
+                isShared = true;
+            }
+        }
+        if (isShared) {
+            Assignment.collectAssignments(extents.get(OWN_EVENT_INDEX).event, OWN_EVENT_INDEX, firstIndex, bySlot);
+            bySlot.forEach(assignments -> assignments.sort(Comparator.comparingLong(Assignment::logIndex)));
+        }
+        return bySlot;
     }
 
-    List<IntervalRange> findExcludedIntervals(int deviceIndex) {
-        List<Claim> claims = new ArrayList<>();
-        otherExtents.forEach(extent -> addClaims(extent, deviceIndex, claims));
-        if (claims.isEmpty()) {
-            return List.of();
-        }
-        addClaims(ownExtent, deviceIndex, claims);
+    Shares divideIntervals(Member member, List<Assignment> assignments) {
         List<IntervalRange> excluded = new ArrayList<>();
-        int measuredCount = parameters.countMeasuredIntervals();
-        for (int offset = 0; offset < measuredCount; offset++) {
-            if (isOwnedByOtherEvent(claims, offset)) {
-                boolean extendsLast = !excluded.isEmpty() && excluded.getLast().end() == offset;
+        if (member.firstOffset > measured.start()) {
+            excluded.add(new IntervalRange(measured.start(), member.firstOffset));
+        }
+        if (assignments.isEmpty() || assignments.stream().allMatch(IntervalOwnership::isOwn)) {
+            return new Shares(excluded, 0);
+        }
+        long handoverMillis = 0;
+        int start = member.firstOffset;
+        for (int end : listBoundaries(assignments).subSet(start, false, measured.end(), true)) {
+            boolean isExcluded = member.isTreated
+                    ? findOwner(member, assignments, start) != OWN_EVENT_INDEX
+                    : isContaminated(member, assignments, start);
+            if (isExcluded) {
+                boolean extendsLast = !excluded.isEmpty() && excluded.getLast().end() == start;
                 excluded.add(
-                        new IntervalRange(extendsLast ? excluded.removeLast().start() : offset, offset + 1));
+                        new IntervalRange(extendsLast ? excluded.removeLast().start() : start, end));
             }
+            if (member.isTreated && start >= 0 && start < parameters.countWindowIntervals()) {
+                handoverMillis += countHandoverMillis(member, assignments, start, isExcluded);
+            }
+            start = end;
         }
-        return excluded;
+        return new Shares(excluded, (int) (handoverMillis / 1000));
     }
 
-    private boolean isOwnedByOtherEvent(List<Claim> claims, int offset) {
-        Claim lastBegun = null;
-        Claim firstSelected = null;
-        boolean isTreatedInWindow = false;
-        for (Claim claim : claims) {
-            if (offset < claim.extent.startOffset || offset >= claim.extent.claimEndOffset) {
-                continue;
+    /** Returns the offsets at which the outcome can change. */
+    private NavigableSet<Integer> listBoundaries(List<Assignment> assignments) {
+        NavigableSet<Integer> boundaries = new TreeSet<>(List.of(measured.end()));
+        for (Assignment assignment : assignments) {
+            IntervalRange extent = extents.get(assignment.eventIndex()).measured;
+            int begin = computeOffset(assignment.beginMillis());
+            int end = computeOffset(assignment.endMillis());
+            boundaries.addAll(List.of(extent.start(), begin, begin + 1, end, end + 1, extent.end()));
+        }
+        return boundaries;
+    }
+
+    private int findOwner(Member member, List<Assignment> assignments, int offset) {
+        long fromMillis = computeStartMillis(offset);
+        long toMillis = computeStartMillis(offset + 1);
+        long totalMillis = 0;
+        Assignment owner = null;
+        for (Assignment assignment : assignments) {
+            totalMillis += assignment.countCurtailedMillis(fromMillis, toMillis);
+            boolean hasBegun = assignment.hasCurtailed() && assignment.beginMillis() < toMillis;
+            if (extents.get(assignment.eventIndex()).measured.countIntervalsWithin(offset, offset + 1) > 0
+                    && (owner == null || hasBegun)) {
+                owner = assignment;
             }
-            if (claim.firstOffset <= offset && (lastBegun == null || claim.logIndex > lastBegun.logIndex)) {
-                lastBegun = claim;
+        }
+        if (owner != null && totalMillis > owner.countCurtailedMillis(fromMillis, toMillis)) {
+            long hash = Hashing.sha256()
+                    .hashString(member.deviceId + " " + fromMillis / 1000, UTF_8)
+                    .asLong();
+            long remainingMillis = Long.remainderUnsigned(hash, totalMillis);
+            for (int index = 0; remainingMillis >= 0; index++) {
+                owner = assignments.get(index);
+                remainingMillis -= owner.countCurtailedMillis(fromMillis, toMillis);
             }
-            if (offset < claim.extent.endOffset) {
-                isTreatedInWindow |= isOwn(claim);
-                if (firstSelected == null || claim.logIndex < firstSelected.logIndex) {
-                    firstSelected = claim;
+        }
+        return owner == null ? OWN_EVENT_INDEX : owner.eventIndex();
+    }
+
+    private boolean isContaminated(Member control, List<Assignment> assignments, int offset) {
+        return assignments.stream()
+                .anyMatch(assignment -> assignment.beginMillis() < computeStartMillis(offset + 1)
+                        && isVisibleAgainstControls(control, assignment, offset));
+    }
+
+    /** Returns false for an assignment that has no effect at {@code offset}, or whose rebound is in both arms. */
+    private boolean isVisibleAgainstControls(Member member, Assignment assignment, int offset) {
+        return assignment.hasCurtailed()
+                && (assignment.endMillis() > computeStartMillis(offset)
+                        || !extents.get(assignment.eventIndex()).event.wasFinishedBy(member.surveyMillis));
+    }
+
+    /** Returns for how long in an interval the event that had curtailed the device last is on the side without the reading. */
+    private long countHandoverMillis(Member member, List<Assignment> assignments, int offset, boolean isExcluded) {
+        long fromMillis = computeStartMillis(offset);
+        long untilMillis = computeStartMillis(offset + 1);
+        long handoverMillis = 0;
+        for (Assignment assignment : assignments.reversed()) {
+            if (assignment.hasCurtailed() && assignment.beginMillis() < untilMillis) {
+                long sinceMillis = Math.max(fromMillis, assignment.beginMillis());
+                boolean isMeasured =
+                        extents.get(assignment.eventIndex()).measured.end() > offset;
+                if (isOwn(assignment) == isExcluded
+                        && isMeasured
+                        && isVisibleAgainstControls(member, assignment, offset)) {
+                    handoverMillis += untilMillis - sinceMillis;
                 }
+                untilMillis = sinceMillis;
             }
         }
-        return lastBegun != null ? !isOwn(lastBegun) : isTreatedInWindow && !isOwn(firstSelected);
+        return handoverMillis;
     }
 
-    private boolean isOwn(@Nullable Claim claim) {
-        return claim != null && claim.extent.event.getEventId().equals(ownExtent.event.getEventId());
+    private static boolean isOwn(Assignment assignment) {
+        return assignment.eventIndex() == OWN_EVENT_INDEX;
     }
 
-    private void addClaims(EventExtent extent, int deviceIndex, List<Claim> claims) {
-        if (!extent.event.selectedDevices().contains(deviceIndex)) {
-            return;
-        }
-        for (AssignmentChange change : extent.event.changes()) {
-            if (change.addedDevices().contains(deviceIndex)) {
-                long beginMillis = Math.max(change.timeMillis(), change.notBeforeMillis());
-                claims.add(new Claim(extent, change.logIndex(), computeOffset(beginMillis)));
-            }
-        }
-    }
-
-    private EventExtent computeExtent(RegionEvent event, boolean isConcurrent) {
-        EventWindow window = EventWindow.computeWindow(event, parameters.intervalSeconds());
-        int endOffset = computeOffset(window.endMillis());
-        return new EventExtent(
-                event, computeOffset(window.startMillis()), endOffset, isConcurrent ? Integer.MAX_VALUE : endOffset);
-    }
-
+    /** Times after the measured intervals, such as the end of an open-ended event, all have one offset. */
     private int computeOffset(long timeMillis) {
-        return parameters.computeIntervalOffset(Instant.ofEpochMilli(timeMillis));
+        return parameters.computeIntervalOffset(
+                Instant.ofEpochMilli(Math.min(timeMillis, computeStartMillis(measured.end()))));
+    }
+
+    private long computeStartMillis(int offset) {
+        return parameters.computeIntervalStart(offset).toEpochMilli();
     }
 }

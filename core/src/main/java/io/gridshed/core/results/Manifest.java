@@ -4,8 +4,8 @@ import java.time.Instant;
 
 /** An element of a hash chain of result versions. */
 public sealed interface Manifest permits RegionalManifest, EventManifest {
-    /** Identifies the manifest fields, the row encoding and the definition of every method. */
-    int FORMAT_VERSION = 1;
+    /** Identifies the manifest fields and the row encoding of new versions. Every earlier one stays readable. */
+    int FORMAT_VERSION = 2;
 
     int formatVersion();
 

@@ -3,6 +3,7 @@ package io.gridshed.core.results;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of one region's result for an event. Its rows are a pure function of the cut and the parameters.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param previousHash the hash of the preceding version's manifest; empty in version 1
  * @param pageCount the number of pages; page {@code n} has the rows of the {@code n}th range of device indexes
  * @param rowsRoot the Merkle root of all rows, each of which contains the hash of its readings
+ * @param intervals null in format version 1
  */
 public record RegionalManifest(
         int formatVersion,
@@ -26,12 +28,16 @@ public record RegionalManifest(
         int pageCount,
         String rowsRoot,
         ResultTotals totals,
-        List<StratumSummary> strata)
+        List<StratumSummary> strata,
+        @Nullable IntervalSeries intervals)
         implements Manifest {
     /** The last entries of the region's two logs that the version takes into account. */
     public record Cut(long controlIndex, long readingsIndex) {}
 
-    /** @param controlSumsHash the hash of the sums from which the stratum's baseline factors follow */
+    /**
+     * @param controlSumsHash the hash of the sums from which the stratum's baselines follow
+     * @param deviceType null in format version 1
+     */
     public record StratumSummary(
             int stratum,
             boolean hasProfile,
@@ -39,5 +45,6 @@ public record RegionalManifest(
             long reportingControlCount,
             long shedWh,
             long standardErrorWh,
-            String controlSumsHash) {}
+            String controlSumsHash,
+            @Nullable String deviceType) {}
 }

@@ -9,7 +9,7 @@ import io.gridshed.core.verification.VerificationParameters;
  * The {@code results} section of the cluster configuration.
  *
  * @param method the method of an event's first version; later versions keep their predecessor's
- * @param minimumControlCount the number of reporting controls below which a stratum uses the fallback method
+ * @param minimumControlCount see {@link VerificationParameters#minimumControlCount}
  * @param provisionalDelayS the time from the end of the event window to the automatic first version
  * @param restatementIntervalS the minimum time between a version and an automatic successor for late data
  * @param finalDelayS the time from the end of the event window to the final version

@@ -1,96 +1,175 @@
 package io.gridshed.core.results;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
+import io.gridshed.core.verification.ArmSums;
 import io.gridshed.core.verification.ControlSums;
-import io.gridshed.core.verification.ResultFlag;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.StratumKey;
 import io.gridshed.core.verification.StratumStatistics;
+import io.gridshed.core.verification.TreatedSums;
+import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier.VerifiedPage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates the totals of a version. Add pages in ascending order, or the last digit may vary. Not thread-safe. */
 public final class ResultSummary {
+    /**
+     * Skewed loads make a t interval too narrow, by a share proportional to the squared skewness over the number of controls.
+     * A small sample understates its own skewness, so both constants are calibrated; see journal/placebo-intervals.md.
+     */
+    private static final double SAMPLE_SKEWNESS_WEIGHT = 3;
+
+    private static final double PRIOR_SKEWNESS_WEIGHT = 0.5;
+
+    /** The assumed standard deviation of the shed in {@code handover_seconds}, relative to the event's mean power. */
+    private static final double HANDOVER_RELATIVE_ERROR = 0.5;
+
+    private final VerificationParameters parameters;
     private final Map<StratumKey, StratumStatistics> statistics = new TreeMap<>();
-    private final Multiset<ResultFlag> flags = EnumMultiset.create(ResultFlag.class);
-    private long treatedCount;
-    private long controlCount;
-    private long shedWh;
-    private long reboundWh;
-    private long grossDischargeWh;
-    private long missingIntervalCount;
+    private final RowSums rows = new RowSums();
+    private final TreatedSums treated;
+
+    public ResultSummary(VerificationParameters parameters) {
+        this.parameters = parameters;
+        treated = new TreatedSums(parameters);
+    }
 
     public static ResultSummary summarizePage(VerifiedPage page) {
-        ResultSummary summary = new ResultSummary();
+        ResultSummary summary = new ResultSummary(page.parameters());
         summary.statistics.putAll(page.statistics());
-        page.rows().forEach(summary::addRow);
+        summary.treated.addSums(page.treatedSums());
+        page.rows().forEach(summary.rows::addRow);
         return summary;
     }
 
-    /** Adds a row to the sums, but not to the standard error. */
-    public void addRow(ResultRow row) {
-        if (!row.participant().treated()) {
-            controlCount++;
-            return;
-        }
-        treatedCount++;
-        shedWh += row.shedWh();
-        reboundWh += row.reboundWh();
-        grossDischargeWh += row.grossDischargeWh();
-        missingIntervalCount += row.missingIntervalCount();
-        flags.addAll(row.flags());
-    }
-
     public void addSummary(ResultSummary other) {
-        treatedCount += other.treatedCount;
-        controlCount += other.controlCount;
-        shedWh += other.shedWh;
-        reboundWh += other.reboundWh;
-        grossDischargeWh += other.grossDischargeWh;
-        missingIntervalCount += other.missingIntervalCount;
-        flags.addAll(other.flags);
+        rows.addSums(other.rows);
+        treated.addSums(other.treated);
         other.statistics.forEach((key, stratum) ->
                 statistics.computeIfAbsent(key, _ -> new StratumStatistics()).addStatistics(stratum));
     }
 
     public ResultTotals computeTotals() {
-        double variance = 0;
+        boolean isFirstVersion = parameters.usesFirstMethodVersion();
+        var samplingVariance = new VarianceSum();
         double roundingErrorWh = 0;
         for (StratumStatistics stratum : statistics.values()) {
-            variance += stratum.computeVariance();
-            roundingErrorWh += stratum.getRoundingErrorWh();
+            if (stratum.getTreatedCount() > 0) {
+                samplingVariance.addVariance(stratum.computeVariance(parameters), stratum.getControlCount() - 1);
+                roundingErrorWh += stratum.getRoundingErrorWh();
+            }
         }
+        long degreesOfFreedom = samplingVariance.computeDegreesOfFreedom();
+        double standardErrorWh = isFirstVersion
+                ? Math.sqrt(samplingVariance.getVariance())
+                : computeStandardError(samplingVariance.getVariance(), degreesOfFreedom);
         Map<String, Long> flagCounts = new TreeMap<>();
-        flags.forEachEntry((flag, count) -> flagCounts.put(flag.toString(), (long) count));
-        return ResultTotals.createFromVariance(
-                treatedCount,
-                controlCount,
-                shedWh,
-                Math.round(roundingErrorWh),
-                variance,
-                reboundWh,
-                grossDischargeWh,
-                missingIntervalCount,
-                flagCounts);
+        rows.flags.forEachEntry((flag, count) -> flagCounts.put(flag.toString(), (long) count));
+        return new ResultTotals(
+                        rows.getTreatedCount(),
+                        rows.controlCount,
+                        rows.getShedWh(),
+                        Math.round(roundingErrorWh),
+                        Math.round(standardErrorWh),
+                        /* shedLowWh= */ 0,
+                        /* shedHighWh= */ 0,
+                        rows.getReboundWh(),
+                        rows.getGrossDischargeWh(),
+                        rows.getMissingIntervalCount(),
+                        flagCounts,
+                        isFirstVersion ? null : degreesOfFreedom,
+                        isFirstVersion ? null : rows.ramps,
+                        isFirstVersion ? null : computeCoverage(),
+                        computeReducedHoldout(degreesOfFreedom))
+                .withConfidenceInterval(standardErrorWh);
     }
 
     public List<StratumSummary> summarizeStrata(List<ControlSums> controlSums) {
         return controlSums.stream()
                 .map(sums -> {
                     StratumStatistics stratum = statistics.getOrDefault(sums.key(), new StratumStatistics());
+                    ArmSums arms = sums.arms();
                     return new StratumSummary(
                             sums.key().stratum(),
                             sums.key().hasProfile(),
                             stratum.getTreatedCount(),
                             sums.reportingCount(),
                             stratum.getShedWh(),
-                            Math.round(Math.sqrt(stratum.computeVariance())),
-                            sums.computeHash());
+                            Math.round(Math.sqrt(stratum.computeVariance(parameters))),
+                            sums.computeHash(parameters),
+                            arms == null ? null : arms.deviceType());
                 })
                 .toList();
+    }
+
+    /** Returns null in method version 1. */
+    public @Nullable IntervalSeries summarizeIntervals() {
+        return parameters.usesFirstMethodVersion() ? null : IntervalSeries.createSeries(parameters, treated);
+    }
+
+    private double computeStandardError(double samplingVariance, long degreesOfFreedom) {
+        if (degreesOfFreedom == 0) {
+            return 0;
+        }
+        double factor = computeSkewnessFactor(degreesOfFreedom);
+        return Math.sqrt(factor * factor * samplingVariance + computeHandoverVariance());
+    }
+
+    private double computeSkewnessFactor(long degreesOfFreedom) {
+        double variance = 0;
+        double thirdMoment = 0;
+        for (StratumStatistics stratum : statistics.values()) {
+            variance += stratum.getControlVariance();
+            thirdMoment += stratum.getControlThirdMoment();
+        }
+        double squaredSkewness = variance == 0 ? 0 : thirdMoment * thirdMoment / (variance * variance * variance);
+        return 1 + SAMPLE_SKEWNESS_WEIGHT * squaredSkewness + PRIOR_SKEWNESS_WEIGHT / (double) (degreesOfFreedom + 1);
+    }
+
+    /**
+     * The draw of a shared interval adds an independent error per device. The two events' powers in such intervals may also
+     * differ, which is an error common to all devices.
+     */
+    private double computeHandoverVariance() {
+        double handoverFraction = (double) rows.handoverSeconds
+                / parameters.intervalSeconds()
+                / (double) treated.getMeasuredIntervalCount();
+        double commonErrorWh = HANDOVER_RELATIVE_ERROR * handoverFraction * (double) rows.getShedWh();
+        return commonErrorWh * commonErrorWh + handoverFraction / 2 * treated.getSquaredShedSum();
+    }
+
+    private Coverage computeCoverage() {
+        return new Coverage(
+                treated.getExpectedIntervalCount(),
+                treated.getMeasuredIntervalCount(),
+                parameters.resolveEventFacts().unfinishedIntervalCount(),
+                rows.estimatedShedWh,
+                Math.round(treated.getNoMarginShedWh()),
+                treated.getNoMarginDeviceCount());
+    }
+
+    /** The variance that a stratum's controls contribute is inversely proportional to their number. */
+    private @Nullable ReducedHoldout computeReducedHoldout(long degreesOfFreedom) {
+        EventFacts event = parameters.resolveEventFacts();
+        long commandedCount =
+                event.usedHoldoutCounts().stream().mapToLong(Integer::longValue).sum();
+        if (commandedCount == 0 || degreesOfFreedom == 0) {
+            return null;
+        }
+        Map<Integer, Long> controlCounts = new HashMap<>();
+        statistics.forEach((key, stratum) -> controlCounts.merge(key.stratum(), stratum.getControlCount(), Long::sum));
+        double variance = 0;
+        for (Map.Entry<StratumKey, StratumStatistics> entry : statistics.entrySet()) {
+            double usedCount = event.countUsedHoldout(entry.getKey().stratum());
+            double fullCount = usedCount
+                    + (double) controlCounts.getOrDefault(entry.getKey().stratum(), 0L);
+            variance += entry.getValue().computeVariance(parameters)
+                    - entry.getValue().getControlVariance() * usedCount / Math.max(1, fullCount);
+        }
+        return new ReducedHoldout(commandedCount, Math.round(computeStandardError(variance, degreesOfFreedom)));
     }
 }

@@ -5,12 +5,13 @@ import com.google.common.collect.Sets;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,9 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         /** The intervals that belong to other events differ. */
         SHARED_INTERVALS_CHANGED,
         /** The method, holidays, event days or another parameter of the version differs. */
-        PARAMETERS_CHANGED;
+        PARAMETERS_CHANGED,
+        /** The later version was computed with a newer definition of the methods. */
+        METHOD_VERSION_CHANGED;
 
         @Override
         public String toString() {
@@ -73,6 +76,8 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         return before.shedWh() == after.shedWh()
                 && before.meteredWh() == after.meteredWh()
                 && before.reboundWh() == after.reboundWh()
+                && Objects.requireNonNullElse(before.ramps(), RampShed.NONE)
+                        .equals(Objects.requireNonNullElse(after.ramps(), RampShed.NONE))
                 && before.missingIntervalCount() == after.missingIntervalCount()
                 && before.method() == after.method()
                 && before.flags().equals(after.flags());
@@ -80,7 +85,10 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
 
     private static List<Cause> findCauses(
             RegionalManifest earlier, ResultRow before, RegionalManifest later, ResultRow after) {
-        if (!earlier.parameters().equals(later.parameters())) {
+        if (earlier.parameters().resolveMethodVersion() != later.parameters().resolveMethodVersion()) {
+            return List.of(Cause.METHOD_VERSION_CHANGED);
+        }
+        if (!earlier.parameters().withFinishedWindow().equals(later.parameters().withFinishedWindow())) {
             // Other parameters read other intervals, so the rows' inputs are not comparable.
             return List.of(Cause.PARAMETERS_CHANGED);
         }
@@ -107,7 +115,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         }
         boolean usesControls =
                 before.method() == BaselineMethod.CONTROL_GROUP || after.method() == BaselineMethod.CONTROL_GROUP;
-        if (usesControls && !findControlSumsHash(earlier, after).equals(findControlSumsHash(later, after))) {
+        if (usesControls && !listControlSumsHashes(earlier, after).equals(listControlSumsHashes(later, after))) {
             causes.add(Cause.CONTROL_GROUP_CHANGED);
         }
         if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())) {
@@ -116,12 +124,14 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         return causes;
     }
 
-    private static Optional<String> findControlSumsHash(RegionalManifest manifest, ResultRow row) {
+    private static List<String> listControlSumsHashes(RegionalManifest manifest, ResultRow row) {
         boolean hasProfile = !row.selectedDays().isEmpty();
+        boolean isPooled = row.flags().contains(ResultFlag.POOLED_CONTROLS);
         return manifest.strata().stream()
                 .filter(stratum ->
-                        stratum.stratum() == row.participant().stratum() && stratum.hasProfile() == hasProfile)
+                        (stratum.stratum() == row.participant().stratum() && stratum.hasProfile() == hasProfile)
+                                || (isPooled && row.participant().deviceType().equals(stratum.deviceType())))
                 .map(StratumSummary::controlSumsHash)
-                .findFirst();
+                .toList();
     }
 }

@@ -10,11 +10,13 @@ import com.google.common.io.ByteStreams;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
@@ -48,20 +50,34 @@ public final class RowCodec {
             "adjustment",
             "flags",
             "reading_count",
-            "input_hash");
+            "input_hash",
+            "metering",
+            "handover_seconds",
+            "ramp_in_shed_wh",
+            "ramp_out_shed_wh");
 
     /** The columns that can hold a negative number. */
-    public static final Set<String> SIGNED_COLUMNS = Set.of("shed_wh", "metered_wh", "rebound_wh");
+    public static final Set<String> SIGNED_COLUMNS =
+            Set.of("shed_wh", "metered_wh", "rebound_wh", "ramp_in_shed_wh", "ramp_out_shed_wh");
 
+    private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
     private static final String TREATED_ARM = "treated";
     private static final String CONTROL_ARM = "control";
     private static final Splitter LIST_SPLITTER = Splitter.on(' ').omitEmptyStrings();
 
     private RowCodec() {}
 
+    /** Returns the columns of the rows under a manifest with {@code formatVersion}. */
+    public static List<String> listColumns(int formatVersion) {
+        return formatVersion == 1 ? VERSION_1_COLUMNS : COLUMNS;
+    }
+
+    /** Returns the fields in the format version in which the row was computed. */
     public static List<String> formatFields(ResultRow row) {
         Participant participant = row.participant();
-        return List.of(
+        List<String> fields = new ArrayList<>(COLUMNS.size());
+        Collections.addAll(
+                fields,
                 participant.deviceId(),
                 Integer.toString(participant.deviceIndex()),
                 participant.homeId(),
@@ -82,11 +98,23 @@ public final class RowCodec {
                 formatList(row.flags(), ResultFlag::toString),
                 Integer.toString(row.readingCount()),
                 row.inputHash());
+        RampShed ramps = row.ramps();
+        if (ramps != null) {
+            Collections.addAll(
+                    fields,
+                    String.valueOf(participant.metering()),
+                    String.valueOf(participant.handoverSeconds()),
+                    Long.toString(ramps.rampInShedWh()),
+                    Long.toString(ramps.rampOutShedWh()));
+        }
+        return fields;
     }
 
     /** @throws IllegalArgumentException if a field is malformed */
     public static ResultRow parseFields(List<String> fields) {
         Iterator<String> field = fields.iterator();
+        Iterator<String> addedField = fields.listIterator(VERSION_1_COLUMNS.size());
+        boolean isVersion1 = !addedField.hasNext();
         return new ResultRow(
                 new Participant(
                         field.next(),
@@ -97,7 +125,9 @@ public final class RowCodec {
                         Integer.parseInt(field.next()),
                         field.next().equals(TREATED_ARM),
                         field.next(),
-                        parseList(field.next(), RowCodec::parseRange)),
+                        parseList(field.next(), RowCodec::parseRange),
+                        isVersion1 ? null : addedField.next(),
+                        isVersion1 ? null : Integer.valueOf(addedField.next())),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -108,7 +138,8 @@ public final class RowCodec {
                 field.next(),
                 parseFlags(field.next()),
                 Integer.parseInt(field.next()),
-                field.next());
+                field.next(),
+                isVersion1 ? null : new RampShed(Long.parseLong(addedField.next()), Long.parseLong(addedField.next())));
     }
 
     public static byte[] encodeFields(List<String> fields) {
@@ -122,15 +153,16 @@ public final class RowCodec {
     }
 
     /** Decodes the concatenated encodings of the rows of a page. */
-    public static List<ResultRow> decodeRows(byte[] page) {
+    public static List<ResultRow> decodeRows(byte[] page, int formatVersion) {
+        int columnCount = listColumns(formatVersion).size();
         List<ResultRow> rows = new ArrayList<>();
-        List<String> fields = new ArrayList<>(COLUMNS.size());
+        List<String> fields = new ArrayList<>(columnCount);
         ByteBuffer buffer = ByteBuffer.wrap(page);
         while (buffer.hasRemaining()) {
             int length = buffer.getInt();
             fields.add(new String(page, buffer.position(), length, UTF_8));
             buffer.position(buffer.position() + length);
-            if (fields.size() == COLUMNS.size()) {
+            if (fields.size() == columnCount) {
                 rows.add(parseFields(fields));
                 fields.clear();
             }
@@ -147,7 +179,7 @@ public final class RowCodec {
     public static String describeDifference(ResultRow stated, ResultRow recomputed) {
         List<String> statedFields = formatFields(stated);
         List<String> recomputedFields = formatFields(recomputed);
-        for (int index = 0; index < COLUMNS.size(); index++) {
+        for (int index = 0; index < Math.min(statedFields.size(), recomputedFields.size()); index++) {
             if (!statedFields.get(index).equals(recomputedFields.get(index))) {
                 return "%s='%s', but the readings give '%s'"
                         .formatted(COLUMNS.get(index), statedFields.get(index), recomputedFields.get(index));

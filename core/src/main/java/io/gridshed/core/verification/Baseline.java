@@ -7,10 +7,10 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /**
- * A device's baseline as exact fractions: at position {@code t} it is {@code (profile[t] * multipliers[t] + addend) /
+ * A device's baseline as exact fractions: at position {@code t} it is {@code (profile[t] * multipliers[t] + addends[t]) /
  * divisors[t]} watt-hours. It is undefined where the profile is missing or the divisor is not positive.
  */
-record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors, boolean isFloored) {
+record Baseline(long[] profile, long[] multipliers, long[] addends, long[] divisors, boolean isFloored) {
     /** Exceeds the relative rounding error of a sum of doubles over the longest window by several digits. */
     private static final double TIE_TOLERANCE = 1e-9;
 
@@ -28,7 +28,7 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
     }
 
     double computeEnergy(int position) {
-        double energy = ((double) profile[position] * multipliers[position] + addend) / divisors[position];
+        double energy = ((double) profile[position] * multipliers[position] + addends[position]) / divisors[position];
         return isFloored && energy < 0 ? 0 : energy;
     }
 
@@ -64,7 +64,7 @@ record Baseline(long[] profile, long[] multipliers, long addend, long[] divisors
             }
             BigInteger term = BigInteger.valueOf(profile[position])
                     .multiply(BigInteger.valueOf(multipliers[position]))
-                    .add(BigInteger.valueOf(addend));
+                    .add(BigInteger.valueOf(addends[position]));
             if (isFloored && term.signum() < 0) {
                 continue;
             }

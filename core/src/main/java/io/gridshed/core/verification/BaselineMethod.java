@@ -14,7 +14,7 @@ public enum BaselineMethod {
     NYISO_5_OF_10,
     NYISO_5_OF_10_UNADJUSTED,
     ERCOT_8_OF_10,
-    /** {@link #AVERAGE_10} without the floor at zero, for devices that export energy. Batteries always use it. */
+    /** {@link #AVERAGE_10} at a battery's inverter. It replaces every day-matching method for batteries. */
     DIRECT_METERING;
 
     private final String externalName = EnumNames.formatConstant(this);

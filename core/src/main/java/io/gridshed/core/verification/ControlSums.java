@@ -1,21 +1,32 @@
 package io.gridshed.core.verification;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+import static io.gridshed.core.verification.PageReadings.MISSING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sums over the controls of one stratum, for each interval of the window and the rebound period. A treated device's
- * baseline is its profile times {@code readingSums[t] / profileSums[t]}.
+ * Sums over the controls of one stratum, for each interval from the ramp-in to the end of the rebound period.
  *
- * @param reportingCount the number of controls with a usable reading in the window
- * @param profileSums in units of 1/2520 Wh; without profiles, the number of controls with that reading
+ * @param reportingCount the number of controls with a usable reading before the window's end
+ * @param profileSums in units of 1/2520 Wh
+ * @param arms null in method version 1
  */
-public record ControlSums(StratumKey key, long reportingCount, long[] readingSums, long[] profileSums) {
+public record ControlSums(
+        StratumKey key,
+        long reportingCount,
+        long[] readingSums,
+        long[] profileSums,
+        @Nullable ArmSums arms) {
     /** Adds the sums of equal strata, and orders the result by stratum. Integer sums make the order irrelevant. */
     public static List<ControlSums> mergeSums(Collection<ControlSums> first, Collection<ControlSums> second) {
         Map<StratumKey, ControlSums> merged = new TreeMap<>();
@@ -24,13 +35,72 @@ public record ControlSums(StratumKey key, long reportingCount, long[] readingSum
         return List.copyOf(merged.values());
     }
 
-    /** Returns the SHA-256 of the reporting count and each pair of sums, as little-endian 64-bit integers. */
-    public String computeHash() {
+    /** Returns the SHA-256 of everything that determines a baseline, with integers as 64 bits, little-endian. */
+    public String computeHash(VerificationParameters parameters) {
         Hasher hasher = Hashing.sha256().newHasher().putLong(reportingCount);
         for (int position = 0; position < readingSums.length; position++) {
             hasher.putLong(readingSums[position]).putLong(profileSums[position]);
         }
+        if (arms != null) {
+            for (int position = 0; position < readingSums.length; position++) {
+                hasher.putLong(arms.controlCounts()[position])
+                        .putBoolean(hasStableRatio(position, parameters.minimumControlCount()))
+                        .putBoolean(arms.lacksControls(position));
+            }
+            hasher.putLong(key.stratum()).putBoolean(key.hasProfile()).putString(arms.deviceType(), UTF_8);
+        }
         return hasher.hash().toString();
+    }
+
+    /** Returns whether a baseline of this stratum depends on the other strata of its device type. */
+    public boolean needsPooledControls() {
+        return arms != null && IntStream.range(0, readingSums.length).anyMatch(arms::lacksControls);
+    }
+
+    static ControlSums createEmpty(StratumKey key, String deviceType, int length) {
+        return new ControlSums(key, 0, new long[length], new long[length], ArmSums.createEmpty(deviceType, length));
+    }
+
+    ArmSums requireArms() {
+        return checkNotNull(arms, "The control sums of %s are of method version 1", key);
+    }
+
+    /** Adds a control to this object's arrays, and returns sums with those arrays and the new reporting count. */
+    ControlSums addControl(long[] readings, long[] profile, int windowEnd) {
+        boolean isReporting = false;
+        for (int position = 0; position < readingSums.length; position++) {
+            if (readings[position] != MISSING && profile[position] != MISSING) {
+                readingSums[position] += readings[position];
+                profileSums[position] += profile[position];
+                isReporting |= position < windowEnd;
+            }
+        }
+        return new ControlSums(key, reportingCount + (isReporting ? 1 : 0), readingSums, profileSums, arms);
+    }
+
+    /**
+     * A ratio's relative bias is about the squared coefficient of variation of the profiles, divided by the number of
+     * controls. It serves if that is at most {@code 1 / minimumControlCount}, and no profile is negative. Both arms enter
+     * the coefficient, so that the choice does not depend on which devices were drawn as controls.
+     */
+    boolean hasStableRatio(int position, int minimumControlCount) {
+        ArmSums both = requireArms();
+        if (profileSums[position] <= 0 || both.negativeProfileCounts()[position] > 0) {
+            return false;
+        }
+        double controlCount = (double) both.controlCounts()[position];
+        double deviceCount = controlCount + (double) both.treatedCounts()[position];
+        double sum = (double) (profileSums[position] + both.treatedProfileSums()[position])
+                / ArmSums.SQUARED_PROFILE_DIVISOR;
+        double squaredVariation = deviceCount * (double) both.squaredProfileSums()[position] / (sum * sum) - 1;
+        return squaredVariation * minimumControlCount <= controlCount;
+    }
+
+    /** Only sums of squares can saturate, and they do so in any order of addition. */
+    static long[] addArrays(long[] first, long[] second) {
+        return IntStream.range(0, first.length)
+                .mapToLong(index -> LongMath.saturatedAdd(first[index], second[index]))
+                .toArray();
     }
 
     private ControlSums addSums(ControlSums other) {
@@ -38,12 +108,7 @@ public record ControlSums(StratumKey key, long reportingCount, long[] readingSum
                 key,
                 reportingCount + other.reportingCount,
                 addArrays(readingSums, other.readingSums),
-                addArrays(profileSums, other.profileSums));
-    }
-
-    private static long[] addArrays(long[] first, long[] second) {
-        return IntStream.range(0, first.length)
-                .mapToLong(index -> Math.addExact(first[index], second[index]))
-                .toArray();
+                addArrays(profileSums, other.profileSums),
+                arms == null ? null : arms.addSums(other.requireArms()));
     }
 }

@@ -5,4 +5,9 @@ public record IntervalRange(int start, int end) {
     public int countIntervals() {
         return end - start;
     }
+
+    /** Returns how many of the offsets lie from {@code from} to {@code to}, exclusive. */
+    public int countIntervalsWithin(int from, int to) {
+        return Math.max(0, Math.min(end, to) - Math.max(start, from));
+    }
 }

@@ -56,6 +56,16 @@ final class PageReadings {
         return true;
     }
 
+    /** Returns the number of impossible readings at the positions of {@code day} before {@code endPosition}. */
+    int countImpossible(ReferenceDay day, int endPosition) {
+        ReadingBlock block = loadDay(day);
+        int count = 0;
+        for (int position = 0; block != null && position < endPosition; position++) {
+            count += (block.getFlags(deviceIndex, day.columns()[position]) & ReadingFlags.IMPOSSIBLE) == 0 ? 0 : 1;
+        }
+        return count;
+    }
+
     /** Returns the energy from midnight to midnight, or {@link #MISSING} if any reading is. */
     long sumWholeDay(ReferenceDay day) {
         ReadingBlock block = loadDay(day);

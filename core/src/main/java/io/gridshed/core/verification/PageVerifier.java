@@ -2,248 +2,167 @@ package io.gridshed.core.verification;
 
 import static io.gridshed.core.verification.PageReadings.MISSING;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.verification.Baseline.Difference;
-import io.gridshed.core.verification.ProfileBuilder.Profile;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One pass of a {@link Verifier} over one page: chooses each device's method and computes its row. */
+/** One pass of a {@link Verifier} over one page: turns each device's baseline and readings into its row. */
 final class PageVerifier {
-    /** With fewer controls than this a stratum has no variance, and so no confidence interval. */
-    private static final int MIN_CONTROL_COUNT_WITHOUT_FALLBACK = 2;
-
-    /** @param stratumKey the control group that the baseline comes from, if any */
-    private record Estimate(
-            BaselineMethod method,
-            @Nullable Baseline baseline,
-            List<Integer> selectedDays,
-            String adjustment,
-            @Nullable StratumKey stratumKey) {}
-
     private final VerificationParameters parameters;
-    private final PageReadings readings;
-    private final ProfileBuilder methodProfiles;
-    private final ProfileBuilder averageProfiles;
-    private final ProfileBuilder fallbackProfiles;
-    private final Map<StratumKey, ControlSums> controlSums = new HashMap<>();
+    private final Positions positions;
+    private final DeviceInputs device;
+    private final ControlGroupMethod controlGroup;
     private final Map<StratumKey, StratumStatistics> statistics = new HashMap<>();
+    private final TreatedSums treatedSums;
     private final InputHasher hasher = new InputHasher();
-    private final int windowCount;
-    private final int measuredCount;
-    private final Profile unitProfile;
-    /** The current device's readings on the event day, by position. */
-    private final long[] eventDayValues;
 
     PageVerifier(Verifier verifier, PageReadings readings, List<ControlSums> sumsByStratum) {
-        this.readings = readings;
         parameters = verifier.parameters;
-        methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
-        averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);
-        fallbackProfiles = new ProfileBuilder(verifier.fallbackCalendar, readings);
-        sumsByStratum.forEach(sums -> controlSums.put(sums.key(), sums));
-        windowCount = verifier.methodCalendar.windowCount;
-        measuredCount = verifier.methodCalendar.measuredCount;
-        eventDayValues = new long[verifier.fallbackCalendar.positionCount];
-        long[] ones = new long[measuredCount];
-        Arrays.fill(ones, 1);
-        unitProfile = new Profile(ones, List.of());
+        device = new DeviceInputs(verifier, readings);
+        positions = device.positions;
+        treatedSums = new TreatedSums(parameters);
+        Map<StratumKey, ControlSums> controlSums = Maps.uniqueIndex(sumsByStratum, ControlSums::key);
+        controlGroup = parameters.usesFirstMethodVersion()
+                ? new ControlGroupVersion1(device, controlSums)
+                : new ControlGroupVersion2(device, controlSums);
     }
 
-    Map<StratumKey, StratumStatistics> getStatistics() {
-        return statistics;
+    List<ControlSums> sumControls(List<Participant> page) {
+        return controlGroup.sumControls(page);
     }
 
-    List<ControlSums> sumControls(List<Participant> controls) {
-        Map<StratumKey, ControlSums> sumsByStratum = new HashMap<>();
-        Map<StratumKey, Long> reportingCounts = new HashMap<>();
-        for (Participant control : controls) {
-            readings.selectDevice(control.deviceIndex());
-            readEventDay(averageProfiles.calendar, control);
-            Profile profile = averageProfiles.buildProfile();
-            StratumKey key = new StratumKey(control.stratum(), profile != null);
-            long[] profileValues = (profile == null ? unitProfile : profile).values();
-            ControlSums sums = sumsByStratum.computeIfAbsent(
-                    key, _ -> new ControlSums(key, 0, new long[measuredCount], new long[measuredCount]));
-            boolean isReporting = false;
-            for (int position = 0; position < measuredCount; position++) {
-                if (eventDayValues[position] != MISSING && profileValues[position] != MISSING) {
-                    sums.readingSums()[position] += eventDayValues[position];
-                    sums.profileSums()[position] += profileValues[position];
-                    isReporting |= position < windowCount;
-                }
-            }
-            reportingCounts.merge(key, isReporting ? 1L : 0L, Long::sum);
-        }
-        return sumsByStratum.values().stream()
-                .map(sums -> new ControlSums(
-                        sums.key(),
-                        reportingCounts.getOrDefault(sums.key(), 0L),
-                        sums.readingSums(),
-                        sums.profileSums()))
-                .toList();
-    }
-
-    ResultRow computeRow(Participant participant) {
-        Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
-        return createRow(participant, estimateBaseline(participant, flags), flags);
+    Verifier.VerifiedPage computeRows(List<Participant> page) {
+        List<ResultRow> rows = new ArrayList<>(page.size());
+        page.forEach(participant -> rows.add(createRow(participant, estimateBaseline(participant))));
+        return new Verifier.VerifiedPage(parameters, rows, statistics, treatedSums);
     }
 
     Verifier.Explanation explainRow(Participant participant) {
-        Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
-        Estimate estimate = estimateBaseline(participant, flags);
-        Baseline baseline = estimate.baseline;
+        Estimate estimate = estimateBaseline(participant);
+        DeviceReadings.Builder inputs = new DeviceReadings.Builder();
+        device.readings.forEachInput(inputs);
+        return new Verifier.Explanation(
+                createRow(participant, estimate),
+                inputs.buildReadings(participant.deviceIndex()),
+                listEnergies(estimate.baseline(), positions.windowStart(), positions.measuredCount()),
+                parameters.usesFirstMethodVersion()
+                        ? null
+                        : listEnergies(estimate.baseline(), 0, positions.windowStart()));
+    }
+
+    private static List<@Nullable Double> listEnergies(@Nullable Baseline baseline, int start, int end) {
         List<@Nullable Double> baselineWh = new ArrayList<>();
-        for (int position = 0; baseline != null && position < measuredCount; position++) {
+        for (int position = start; baseline != null && position < end; position++) {
             baselineWh.add(baseline.isDefined(position) ? baseline.computeEnergy(position) : null);
         }
-        DeviceReadings.Builder inputs = new DeviceReadings.Builder();
-        readings.forEachInput(inputs);
-        return new Verifier.Explanation(
-                createRow(participant, estimate, flags), inputs.buildReadings(participant.deviceIndex()), baselineWh);
+        return baselineWh;
     }
 
-    /** Also leaves the device's readings in {@link #eventDayValues}. */
-    private Estimate estimateBaseline(Participant participant, Set<ResultFlag> flags) {
-        readings.selectDevice(participant.deviceIndex());
-        boolean isBattery = participant.deviceType().equals(Participant.BATTERY_TYPE);
-        if (parameters.method() != BaselineMethod.CONTROL_GROUP) {
-            BaselineMethod method = isBattery ? BaselineMethod.DIRECT_METERING : parameters.method();
-            ProfileBuilder profiles = isBattery ? averageProfiles : methodProfiles;
-            readEventDay(profiles.calendar, participant);
-            return estimateFromDays(method, profiles.calendar, profiles.buildProfile(), flags);
-        }
-        readEventDay(averageProfiles.calendar, participant);
-        Profile profile = averageProfiles.buildProfile();
-        if (isBattery && profile != null) {
-            return estimateFromDays(BaselineMethod.DIRECT_METERING, averageProfiles.calendar, profile, flags);
-        }
-        ControlSums sums = controlSums.get(new StratumKey(participant.stratum(), profile != null));
-        if (sums != null && (!participant.treated() || isSufficient(sums))) {
-            return estimateFromControls(sums, profile, isBattery, flags);
-        }
-        Profile fallbackProfile = isBattery ? null : fallbackProfiles.buildProfile();
-        if (fallbackProfile == null && sums != null && sums.reportingCount() >= MIN_CONTROL_COUNT_WITHOUT_FALLBACK) {
-            // A zero for want of history would bias the total; a small control group only widens its interval.
-            if (sums.reportingCount() < parameters.minimumControlCount()) {
-                flags.add(ResultFlag.SMALL_CONTROL_GROUP);
-            }
-            return estimateFromControls(sums, profile, isBattery, flags);
-        }
-        flags.add(ResultFlag.FALLBACK);
-        readEventDay(fallbackProfiles.calendar, participant);
-        BaselineMethod method = isBattery ? BaselineMethod.DIRECT_METERING : BaselineMethod.PJM_4_OF_5;
-        return estimateFromDays(method, fallbackProfiles.calendar, fallbackProfile, flags);
+    private Estimate estimateBaseline(Participant participant) {
+        device.selectDevice(participant);
+        return parameters.method() == BaselineMethod.CONTROL_GROUP
+                ? controlGroup.estimateBaseline(participant)
+                : device.matchDays(parameters.method(), device.methodProfiles, participant);
     }
 
-    /** Returns whether the group is large enough and gives a factor for every window reading of the current device. */
-    private boolean isSufficient(ControlSums sums) {
-        for (int position = 0; position < windowCount; position++) {
-            if (eventDayValues[position] != MISSING && sums.profileSums()[position] <= 0) {
-                return false;
-            }
-        }
-        return sums.reportingCount() >= parameters.minimumControlCount();
-    }
-
-    private Estimate estimateFromControls(
-            ControlSums sums, @Nullable Profile ownProfile, boolean isBattery, Set<ResultFlag> flags) {
-        if (ownProfile == null) {
-            flags.add(ResultFlag.NO_PROFILE);
-        }
-        Profile profile = ownProfile == null ? unitProfile : ownProfile;
-        Baseline baseline = new Baseline(profile.values(), sums.readingSums(), 0, sums.profileSums(), !isBattery);
-        return new Estimate(BaselineMethod.CONTROL_GROUP, baseline, profile.selectedDays(), "", sums.key());
-    }
-
-    private Estimate estimateFromDays(
-            BaselineMethod method, RuleCalendar calendar, @Nullable Profile profile, Set<ResultFlag> flags) {
-        if (profile == null) {
-            flags.add(ResultFlag.INSUFFICIENT_HISTORY);
-            return new Estimate(method, null, List.of(), "", null);
-        }
-        SameDayAdjustment adjustment = SameDayAdjustment.computeAdjustment(calendar, profile.values(), eventDayValues);
-        if (adjustment == null) {
-            flags.add(ResultFlag.UNADJUSTED);
-            adjustment = SameDayAdjustment.NONE;
-        }
-        Baseline baseline = adjustment.applyTo(profile.values(), method != BaselineMethod.DIRECT_METERING);
-        return new Estimate(method, baseline, profile.selectedDays(), adjustment.description(), null);
-    }
-
-    private void readEventDay(RuleCalendar calendar, Participant participant) {
-        if (!readings.readPositions(calendar.eventDay, eventDayValues)) {
-            Arrays.fill(eventDayValues, MISSING);
-        }
-        for (IntervalRange excluded : participant.excludedIntervals()) {
-            Arrays.fill(eventDayValues, excluded.start(), excluded.end(), MISSING);
-        }
-    }
-
-    private ResultRow createRow(Participant participant, Estimate estimate, Set<ResultFlag> flags) {
-        Baseline baseline = estimate.baseline;
-        boolean isCredited = baseline != null && participant.treated();
-        double ditherWh = isCredited && flags.contains(ResultFlag.NO_PROFILE)
+    private ResultRow createRow(Participant participant, Estimate estimate) {
+        Baseline baseline = estimate.baseline();
+        Baseline credited = participant.treated() ? baseline : null;
+        double ditherWh = credited != null && device.flags.contains(ResultFlag.NO_PROFILE)
                 ? RoundingDither.computeDitherWh(parameters.windowStart(), participant.deviceId())
                 : 0;
-        Difference shed = baseline == null
-                ? Difference.EMPTY
-                : baseline.subtractReadings(eventDayValues, 0, windowCount, ditherWh);
-        long reboundWh = baseline != null && isCredited
-                ? -baseline.subtractReadings(eventDayValues, windowCount, measuredCount, ditherWh)
-                        .roundedWh()
-                : 0;
-        if (estimate.stratumKey != null && shed.intervalCount() > 0) {
-            StratumStatistics stratum = statistics.computeIfAbsent(estimate.stratumKey, _ -> new StratumStatistics());
-            if (participant.treated()) {
-                stratum.addTreated(shed);
-            } else {
-                stratum.addControl(shed.unroundedWh());
-            }
-        }
+        Difference shed = computeShed(baseline, positions.windowStart(), positions.windowEnd(), ditherWh);
+        int ownedCount = countOwnedIntervals(participant);
+        addToSums(participant, estimate, shed, ownedCount);
 
         long meteredWh = 0;
         long grossDischargeWh = 0;
-        int missingCount = windowCount;
-        for (int position = 0; position < windowCount; position++) {
-            if (eventDayValues[position] != MISSING && (baseline == null || baseline.isDefined(position))) {
-                meteredWh += eventDayValues[position];
-                grossDischargeWh += Math.max(0, -eventDayValues[position]);
+        int missingCount = ownedCount;
+        for (int position = positions.windowStart(); position < positions.windowEnd(); position++) {
+            long readingWh = device.eventDayValues[position];
+            if (readingWh != MISSING && (baseline == null || baseline.isDefined(position))) {
+                meteredWh += readingWh;
+                grossDischargeWh += Math.max(0, -readingWh);
                 missingCount--;
             }
         }
-        for (IntervalRange excluded : participant.excludedIntervals()) {
-            if (excluded.start() < windowCount) {
-                missingCount -= Math.min(excluded.end(), windowCount) - excluded.start();
-                flags.add(ResultFlag.SHARED_INTERVALS);
-            }
-        }
         if (missingCount > 0) {
-            flags.add(ResultFlag.MISSING_READINGS);
+            device.flags.add(ResultFlag.MISSING_READINGS);
         }
-
-        readings.forEachInput(hasher);
-        addReadingFlags(hasher.getCombinedFlags(), flags);
+        if (participant.hasRuntimeMetering()) {
+            device.flags.add(ResultFlag.ESTIMATED_FROM_RUNTIME);
+        }
+        var ramps = new RampShed(
+                computeShed(credited, 0, positions.windowStart(), ditherWh).roundedWh(),
+                computeShed(credited, positions.windowEnd(), positions.reboundStart(), ditherWh)
+                        .roundedWh());
+        device.readings.forEachInput(hasher);
+        addReadingFlags(hasher.getCombinedFlags(), device.flags);
         int readingCount = hasher.getReadingCount();
         return new ResultRow(
                 participant,
-                estimate.method,
-                isCredited ? shed.roundedWh() : 0,
+                estimate.method(),
+                credited == null ? 0 : shed.roundedWh(),
                 meteredWh,
-                reboundWh,
+                -computeShed(credited, positions.reboundStart(), positions.measuredCount(), ditherWh)
+                        .roundedWh(),
                 grossDischargeWh,
                 missingCount,
-                estimate.selectedDays,
-                estimate.adjustment,
-                flags,
+                estimate.selectedDays(),
+                estimate.adjustment(),
+                device.flags,
                 readingCount,
-                hasher.finishHash());
+                hasher.finishHash(),
+                parameters.usesFirstMethodVersion() ? null : ramps);
+    }
+
+    private Difference computeShed(@Nullable Baseline baseline, int start, int end, double ditherWh) {
+        return baseline == null
+                ? Difference.EMPTY
+                : baseline.subtractReadings(device.eventDayValues, start, end, ditherWh);
+    }
+
+    /** Returns the intervals of the window that are not excluded, and flags those that another event has. */
+    private int countOwnedIntervals(Participant participant) {
+        int windowCount = positions.countWindowIntervals();
+        int ownedCount = windowCount;
+        for (IntervalRange excluded : participant.excludedIntervals()) {
+            ownedCount -= excluded.countIntervalsWithin(0, windowCount);
+            int firstInterval = parameters.resolveEventFacts().findFirstInterval(participant.stratum());
+            if (excluded.countIntervalsWithin(Math.max(0, firstInterval), windowCount) > 0) {
+                device.flags.add(ResultFlag.SHARED_INTERVALS);
+            }
+        }
+        return ownedCount;
+    }
+
+    private void addToSums(Participant participant, Estimate estimate, Difference shed, int ownedCount) {
+        Baseline baseline = estimate.baseline();
+        StratumKey key = estimate.stratumKey();
+        if (participant.treated()) {
+            treatedSums.addExpectedIntervals(ownedCount);
+            if (baseline != null) {
+                treatedSums.addDevice(
+                        baseline,
+                        device.eventDayValues,
+                        shed,
+                        position -> key != null && controlGroup.hasVariance(position));
+            }
+        }
+        if (baseline != null && key != null && shed.intervalCount() > 0) {
+            StratumStatistics stratum = statistics.computeIfAbsent(key, _ -> new StratumStatistics());
+            if (participant.treated()) {
+                stratum.addTreated(shed);
+            } else {
+                controlGroup.addResiduals(baseline, stratum);
+            }
+        }
     }
 
     private static void addReadingFlags(int readingFlags, Set<ResultFlag> flags) {

@@ -1,6 +1,7 @@
 package io.gridshed.core.verification;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A candidate of an event, as the control log describes it.
@@ -9,7 +10,11 @@ import java.util.List;
  * @param stratum the group within which the arms are compared
  * @param treated whether any round selected the device; otherwise it is a control
  * @param commands the device's assignment history: space-separated {@code action@time#control_log_index}
- * @param excludedIntervals ascending offsets of the intervals that belong to another event; 0 is the window's first
+ * @param excludedIntervals ascending offsets of the intervals that belong to another event, or precede the device's late
+ *     stratum; 0 is the window's first
+ * @param metering the enrolled kind of metering; null in method version 1
+ * @param handoverSeconds the time in the window that is credited to this event although another curtailed the device last,
+ *     or the reverse, because a reading cannot be split; null in method version 1
  */
 public record Participant(
         String deviceId,
@@ -20,7 +25,23 @@ public record Participant(
         int stratum,
         boolean treated,
         String commands,
-        List<IntervalRange> excludedIntervals) {
-    /** The {@link #deviceType} of devices that are metered directly. */
+        List<IntervalRange> excludedIntervals,
+        @Nullable String metering,
+        @Nullable Integer handoverSeconds) {
     public static final String BATTERY_TYPE = "battery";
+
+    /** Describes a metered device that no control log knows, such as one from a readings file. */
+    public static Participant createUnregistered(
+            String deviceId, int deviceIndex, String deviceType, int stratum, boolean isTreated) {
+        return new Participant(
+                deviceId, deviceIndex, "", "", deviceType, stratum, isTreated, "", List.of(), "metered", 0);
+    }
+
+    boolean hasBatteryType() {
+        return deviceType.equals(BATTERY_TYPE);
+    }
+
+    boolean hasRuntimeMetering() {
+        return "runtime".equals(metering);
+    }
 }

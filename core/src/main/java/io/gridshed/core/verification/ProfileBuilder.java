@@ -71,7 +71,9 @@ final class ProfileBuilder {
         List<EligibleDay> days = new ArrayList<>(calendar.selection.latestCount());
         for (ReferenceDay candidate : calendar.candidateDays) {
             EligibleDay day = readEligibleDay(candidate);
-            if (day == null || (peakEnergy != MISSING && 4 * day.rankingEnergy < peakEnergy * calendar.windowCount)) {
+            if (day == null
+                    || (peakEnergy != MISSING
+                            && 4 * day.rankingEnergy < peakEnergy * calendar.positions.countWindowIntervals())) {
                 continue;
             }
             days.add(day);
@@ -101,7 +103,9 @@ final class ProfileBuilder {
         for (ReferenceDay day : calendar.peakDays) {
             long[] values = getBuffer(day);
             if (readings.readPositions(day, values)) {
-                for (int position = 0; position < calendar.windowCount; position++) {
+                for (int position = calendar.positions.windowStart();
+                        position < calendar.positions.windowEnd();
+                        position++) {
                     peakEnergy = Math.max(peakEnergy, values[position]);
                 }
             }
@@ -111,11 +115,15 @@ final class ProfileBuilder {
 
     private @Nullable EligibleDay readEligibleDay(ReferenceDay day) {
         long[] values = getBuffer(day);
-        if (!readings.readPositions(day, values)
-                || sumValues(values, calendar.measuredCount, calendar.positionCount) == MISSING) {
+        Positions positions = calendar.positions;
+        // A day without any reading would be eligible for an event without any interval.
+        if ((positions.windowEnd() == 0 && !calendar.parameters.usesFirstMethodVersion())
+                || !readings.readPositions(day, values)
+                || sumValues(values, 0, positions.windowStart()) == MISSING
+                || sumValues(values, positions.measuredCount(), calendar.positionCount) == MISSING) {
             return null;
         }
-        long energy = sumValues(values, 0, calendar.windowCount);
+        long energy = sumValues(values, positions.windowStart(), positions.windowEnd());
         if (energy != MISSING && calendar.rule.screening() == Screening.ERCOT) {
             energy = readings.sumWholeDay(day);
         }
@@ -131,7 +139,7 @@ final class ProfileBuilder {
                     : PROFILE_SCALE / 10 * weightsInTenths.get(index);
             long[] values = days.get(index).values;
             for (int position = 0; position < values.length; position++) {
-                // Only rebound positions can be missing on an eligible day.
+                // Only ramp-out and rebound positions can be missing on an eligible day.
                 boolean isMissing = values[position] == MISSING || profileValues[position] == MISSING;
                 profileValues[position] = isMissing ? MISSING : profileValues[position] + weight * values[position];
             }

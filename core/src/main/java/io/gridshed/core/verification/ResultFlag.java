@@ -18,12 +18,18 @@ public enum ResultFlag {
     UNADJUSTED,
     /** No baseline exists, so the shed is zero. */
     INSUFFICIENT_HISTORY,
-    /** The control group was unusable, and a day-matching method replaced it. */
+    /** No control of the device's type has reported, and a day-matching method replaced them. */
     FALLBACK,
     /** The baseline is the mean of the stratum's controls, because the device has too little history. */
     NO_PROFILE,
-    /** The control group is below the minimum size, but was used because the fallback lacks history too. */
-    SMALL_CONTROL_GROUP;
+    /** The stratum has fewer than {@code minimum_control_count} reporting controls, which widens the interval. */
+    SMALL_CONTROL_GROUP,
+    /** The stratum has no control in an interval, and the controls of the other strata of the device's type serve. */
+    POOLED_CONTROLS,
+    /** Several readings before the window's end are impossible, so all of the event's readings are treated as missing. */
+    FAULTY_METER,
+    /** The device has no meter: its readings are its running time multiplied by its enrolled rating. */
+    ESTIMATED_FROM_RUNTIME;
 
     private final String externalName = EnumNames.formatConstant(this);
 

@@ -3,6 +3,7 @@ package io.gridshed.core.verification;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device's result for one event. A control has a row too, with zero shed, because its readings are inputs.
@@ -10,13 +11,14 @@ import java.util.Set;
  * @param method the method that produced this row, which differs from the version's for batteries and fallbacks
  * @param shedWh baseline minus metered energy over the credited intervals; may be negative
  * @param meteredWh metered energy over those intervals
- * @param reboundWh metered minus baseline energy over the three hours after the window
+ * @param reboundWh metered minus baseline energy over the three hours after the window and its ramp-out
  * @param grossDischargeWh energy exported during the credited intervals
  * @param missingIntervalCount intervals of the window that lack a usable reading or a baseline
  * @param selectedDays the baseline days, as days before the event day
  * @param adjustment the same-day adjustment as an exact fraction, such as {@code multiply 6/5} or {@code add 1405/3}, or empty
  * @param readingCount the number of readings that the row depends on
  * @param inputHash the SHA-256 of those readings, in hexadecimal
+ * @param ramps null in method version 1
  */
 public record ResultRow(
         Participant participant,
@@ -30,7 +32,8 @@ public record ResultRow(
         String adjustment,
         Set<ResultFlag> flags,
         int readingCount,
-        String inputHash) {
+        String inputHash,
+        @Nullable RampShed ramps) {
     public ResultRow {
         // The iteration order is part of the row's hash.
         flags = Sets.immutableEnumSet(flags);

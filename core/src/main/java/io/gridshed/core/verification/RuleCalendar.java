@@ -28,11 +28,11 @@ final class RuleCalendar {
 
     final DayMatchingRule rule;
     final Selection selection;
-    final int windowCount;
-    /** Positions from here on are adjustment intervals. */
-    final int measuredCount;
+    final Positions positions;
 
+    /** The measured intervals, followed by the adjustment intervals. */
     final int positionCount;
+
     final ReferenceDay eventDay;
     final List<ReferenceDay> candidateDays = new ArrayList<>();
     /** Days of other events, which fill a selection that is below its minimum. */
@@ -40,7 +40,7 @@ final class RuleCalendar {
     /** Days whose highest interval sets NYISO's threshold for low days. */
     final List<ReferenceDay> peakDays = new ArrayList<>();
 
-    private final VerificationParameters parameters;
+    final VerificationParameters parameters;
     private final LocalDate eventDate;
     private final int[] eventDayOffsets;
 
@@ -49,10 +49,10 @@ final class RuleCalendar {
         this.rule = rule;
         this.parameters = parameters;
         eventDate = LocalDate.ofInstant(parameters.windowStart(), parameters.timeZone());
-        windowCount = parameters.countWindowIntervals();
-        measuredCount = parameters.countMeasuredIntervals();
+        positions = Positions.computePositions(parameters);
+        IntervalRange measured = parameters.computeMeasuredRange();
         eventDayOffsets = IntStream.concat(
-                        IntStream.range(0, measuredCount),
+                        IntStream.range(measured.start(), measured.end()),
                         rule.adjustmentPeriods().stream().flatMapToInt(this::listOffsets))
                 .toArray();
         positionCount = eventDayOffsets.length;

@@ -19,13 +19,14 @@ record SameDayAdjustment(long multiplier, long addend, long divisor, String desc
     /** Returns the adjustment of the calendar's rule, or null if a reading is missing or the ratio is undefined. */
     static @Nullable SameDayAdjustment computeAdjustment(RuleCalendar calendar, long[] profile, long[] readings) {
         Adjustment adjustment = calendar.rule.adjustment();
-        int intervalCount = calendar.positionCount - calendar.measuredCount;
-        long actualSum = ProfileBuilder.sumValues(readings, calendar.measuredCount, calendar.positionCount);
+        int adjustmentStart = calendar.positions.measuredCount();
+        int intervalCount = calendar.positionCount - adjustmentStart;
+        long actualSum = ProfileBuilder.sumValues(readings, adjustmentStart, calendar.positionCount);
         if (actualSum == MISSING || intervalCount == 0) {
             return adjustment instanceof Adjustment.None ? NONE : null;
         }
         long actual = actualSum * PROFILE_SCALE;
-        long expected = ProfileBuilder.sumValues(profile, calendar.measuredCount, calendar.positionCount);
+        long expected = ProfileBuilder.sumValues(profile, adjustmentStart, calendar.positionCount);
         return switch (adjustment) {
             case Adjustment.None _ -> NONE;
             case Adjustment.Additive _ -> {
@@ -50,10 +51,12 @@ record SameDayAdjustment(long multiplier, long addend, long divisor, String desc
 
     Baseline applyTo(long[] profile, boolean isFloored) {
         long[] multipliers = new long[profile.length];
+        long[] addends = new long[profile.length];
         long[] divisors = new long[profile.length];
         Arrays.fill(multipliers, multiplier);
+        Arrays.fill(addends, addend);
         Arrays.fill(divisors, divisor);
-        return new Baseline(profile, multipliers, addend, divisors, isFloored);
+        return new Baseline(profile, multipliers, addends, divisors, isFloored);
     }
 
     private static SameDayAdjustment createRatio(long numerator, long denominator) {

@@ -6,8 +6,11 @@ public final class StratumStatistics {
     private long shedWh;
     private double roundingErrorWh;
     private long controlCount;
-    private double residualSum;
-    private double squaredResidualSum;
+    private double controlVariance;
+    private double controlThirdMoment;
+    private double treatedVariance;
+    private double unweightedResidualSum;
+    private double unweightedSquaredResidualSum;
 
     void addTreated(Baseline.Difference shed) {
         treatedCount++;
@@ -15,10 +18,19 @@ public final class StratumStatistics {
         roundingErrorWh += shed.roundedWh() - shed.unroundedWh();
     }
 
-    void addControl(double residualWh) {
+    /** See {@link StratumModel#addResiduals}. */
+    void addWeightedControl(double controlErrorWh, double treatedErrorWh) {
         controlCount++;
-        residualSum += residualWh;
-        squaredResidualSum += residualWh * residualWh;
+        controlVariance += controlErrorWh * controlErrorWh;
+        controlThirdMoment += controlErrorWh * controlErrorWh * controlErrorWh;
+        treatedVariance += treatedErrorWh * treatedErrorWh;
+    }
+
+    /** Method version 1 takes all devices to have the same intervals. */
+    void addUnweightedControl(double residualWh) {
+        controlCount++;
+        unweightedResidualSum += residualWh;
+        unweightedSquaredResidualSum += residualWh * residualWh;
     }
 
     /** Adds {@code other}. Floating-point sums depend on their order, so add pages in ascending order. */
@@ -27,13 +39,21 @@ public final class StratumStatistics {
         shedWh += other.shedWh;
         roundingErrorWh += other.roundingErrorWh;
         controlCount += other.controlCount;
-        residualSum += other.residualSum;
-        squaredResidualSum += other.squaredResidualSum;
+        controlVariance += other.controlVariance;
+        controlThirdMoment += other.controlThirdMoment;
+        treatedVariance += other.treatedVariance;
+        unweightedResidualSum += other.unweightedResidualSum;
+        unweightedSquaredResidualSum += other.unweightedSquaredResidualSum;
     }
 
     /** Returns the number of treated devices with at least one interval credited from the control group. */
     public long getTreatedCount() {
         return treatedCount;
+    }
+
+    /** Returns the number of controls with a reading in the window. */
+    public long getControlCount() {
+        return controlCount;
     }
 
     public long getShedWh() {
@@ -45,13 +65,27 @@ public final class StratumStatistics {
         return roundingErrorWh;
     }
 
+    /** Returns the part of the variance that comes from the draw of the controls. */
+    public double getControlVariance() {
+        return controlVariance;
+    }
+
+    /** Returns the third moment of that error, in cubic watt-hours. */
+    public double getControlThirdMoment() {
+        return controlThirdMoment;
+    }
+
     /** Returns the sampling variance of the sum of the unrounded rows, in square watt-hours. */
-    public double computeVariance() {
+    public double computeVariance(VerificationParameters parameters) {
         if (controlCount < 2) {
             return 0;
         }
+        if (!parameters.usesFirstMethodVersion()) {
+            return controlVariance + treatedVariance;
+        }
         double sampleVariance =
-                Math.max(0, squaredResidualSum - residualSum * residualSum / controlCount) / (controlCount - 1);
+                Math.max(0, unweightedSquaredResidualSum - unweightedResidualSum * unweightedResidualSum / controlCount)
+                        / (controlCount - 1);
         return sampleVariance * ((double) treatedCount * treatedCount / controlCount + treatedCount);
     }
 }

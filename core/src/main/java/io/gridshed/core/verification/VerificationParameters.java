@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a result depends on besides its participants and their readings.
@@ -16,7 +17,10 @@ import java.util.List;
  * @param windowEnd the end of the last credited interval
  * @param eventDays local dates of other events, which do not serve as baseline days
  * @param lookBackDays the age of the oldest day whose readings are available; a method may have a shorter limit
- * @param minimumControlCount the number of reporting controls below which a stratum uses the fallback method
+ * @param minimumControlCount the number of controls that a ratio needs if the standard deviation of the profiles equals their
+ *     mean; a stratum with fewer reporting controls is flagged
+ * @param methodVersion the version of the methods' definitions; null for version 1
+ * @param event null in method version 1
  */
 public record VerificationParameters(
         BaselineMethod method,
@@ -27,7 +31,12 @@ public record VerificationParameters(
         List<LocalDate> holidays,
         List<LocalDate> eventDays,
         int lookBackDays,
-        int minimumControlCount) {
+        int minimumControlCount,
+        @Nullable Integer methodVersion,
+        @Nullable EventFacts event) {
+    /** The method version of every new result. */
+    public static final int METHOD_VERSION = 2;
+
     public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;
     public static final Duration MAX_WINDOW_LENGTH = Duration.ofDays(31);
@@ -50,12 +59,26 @@ public record VerificationParameters(
                 windowEnd,
                 intervalSeconds);
         checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);
+        checkArgument(
+                methodVersion == null || methodVersion == METHOD_VERSION,
+                "method_version=%s is unknown to this release",
+                methodVersion);
         holidays = ImmutableSortedSet.copyOf(holidays).asList();
         eventDays = ImmutableSortedSet.copyOf(eventDays).asList();
     }
 
-    public VerificationParameters withLookBackDays(int days) {
-        return new VerificationParameters(
+    /** Creates the parameters of the present method version, for an event that has only a window. */
+    public VerificationParameters(
+            BaselineMethod method,
+            Instant windowStart,
+            Instant windowEnd,
+            int intervalSeconds,
+            ZoneId timeZone,
+            List<LocalDate> holidays,
+            List<LocalDate> eventDays,
+            int lookBackDays,
+            int minimumControlCount) {
+        this(
                 method,
                 windowStart,
                 windowEnd,
@@ -63,8 +86,35 @@ public record VerificationParameters(
                 timeZone,
                 holidays,
                 eventDays,
-                days,
-                minimumControlCount);
+                lookBackDays,
+                minimumControlCount,
+                METHOD_VERSION,
+                EventFacts.NONE);
+    }
+
+    public VerificationParameters withLookBackDays(int days) {
+        return copyParameters(days, event);
+    }
+
+    public VerificationParameters withEventFacts(EventFacts facts) {
+        return copyParameters(lookBackDays, facts);
+    }
+
+    /** Returns the parameters without their dependence on the time of the cut. */
+    public VerificationParameters withFinishedWindow() {
+        return event == null ? this : withEventFacts(event.withFinishedWindow());
+    }
+
+    public boolean usesFirstMethodVersion() {
+        return methodVersion == null;
+    }
+
+    public int resolveMethodVersion() {
+        return methodVersion == null ? 1 : methodVersion;
+    }
+
+    public EventFacts resolveEventFacts() {
+        return event == null ? EventFacts.NONE : event;
     }
 
     /** Returns the number of intervals in the event window. */
@@ -72,9 +122,28 @@ public record VerificationParameters(
         return computeIntervalOffset(windowEnd);
     }
 
-    /** Returns the number of intervals in the event window and the rebound period after it. */
-    public int countMeasuredIntervals() {
-        return countWindowIntervals() + Math.toIntExact(Math.ceilDiv(REBOUND_PERIOD.toSeconds(), intervalSeconds));
+    /** Returns the offsets of the ramp-in, the window, the ramp-out and the rebound period. */
+    public IntervalRange computeMeasuredRange() {
+        EventFacts facts = resolveEventFacts();
+        return new IntervalRange(
+                -facts.rampInIntervalCount(),
+                countWindowIntervals() + facts.rampOutIntervalCount() + countReboundIntervals());
+    }
+
+    public int countReboundIntervals() {
+        return Math.toIntExact(Math.ceilDiv(REBOUND_PERIOD.toSeconds(), intervalSeconds));
+    }
+
+    public EventPeriod findPeriod(int intervalOffset) {
+        EventFacts facts = resolveEventFacts();
+        if (intervalOffset < 0) {
+            return intervalOffset < -facts.rampInIntervalCount() ? EventPeriod.HISTORY : EventPeriod.RAMP_IN;
+        }
+        int offsetFromEnd = intervalOffset - countWindowIntervals();
+        if (offsetFromEnd < 0) {
+            return EventPeriod.EVENT;
+        }
+        return offsetFromEnd < facts.rampOutIntervalCount() ? EventPeriod.RAMP_OUT : EventPeriod.AFTER;
     }
 
     /** Returns the start of the interval at {@code intervalOffset}, where 0 is the window's first interval. */
@@ -86,5 +155,20 @@ public record VerificationParameters(
     public int computeIntervalOffset(Instant instant) {
         return Math.toIntExact(
                 Math.floorDiv(instant.toEpochMilli() - windowStart.toEpochMilli(), intervalSeconds * 1000L));
+    }
+
+    private VerificationParameters copyParameters(int days, @Nullable EventFacts facts) {
+        return new VerificationParameters(
+                method,
+                windowStart,
+                windowEnd,
+                intervalSeconds,
+                timeZone,
+                holidays,
+                eventDays,
+                days,
+                minimumControlCount,
+                methodVersion,
+                facts);
     }
 }

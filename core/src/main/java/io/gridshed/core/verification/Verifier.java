@@ -16,15 +16,25 @@ public final class Verifier {
     /** The number of device indexes in a page of a published result. */
     public static final int PAGE_SIZE = 2048;
 
-    /** The rows of a page, and its contribution to each stratum's standard error. */
-    public record VerifiedPage(List<ResultRow> rows, Map<StratumKey, StratumStatistics> statistics) {}
+    /** The rows of a page, and its contribution to the version's totals. */
+    public record VerifiedPage(
+            VerificationParameters parameters,
+            List<ResultRow> rows,
+            Map<StratumKey, StratumStatistics> statistics,
+            TreatedSums treatedSums) {}
 
     /**
      * A row with the values that led to it.
      *
-     * @param baselineWh the baseline of each interval of the window and the rebound period; null where undefined
+     * @param baselineWh the baseline of each interval from the window's start to the end of the rebound period; null
+     *     where undefined
+     * @param rampInBaselineWh the same for the ramp-in; null in method version 1
      */
-    public record Explanation(ResultRow row, DeviceReadings readings, List<@Nullable Double> baselineWh) {}
+    public record Explanation(
+            ResultRow row,
+            DeviceReadings readings,
+            List<@Nullable Double> baselineWh,
+            @Nullable List<@Nullable Double> rampInBaselineWh) {}
 
     final VerificationParameters parameters;
     final RuleCalendar methodCalendar;
@@ -51,14 +61,13 @@ public final class Verifier {
     }
 
     public List<ControlSums> sumControls(List<Participant> page, ReadingLoader loader) {
-        List<Participant> controls =
-                page.stream().filter(participant -> !participant.treated()).toList();
-        return createPageVerifier(controls, loader, List.of()).sumControls(controls);
+        return parameters.method() == BaselineMethod.CONTROL_GROUP
+                ? createPageVerifier(page, loader, List.of()).sumControls(page)
+                : List.of();
     }
 
     public VerifiedPage computeRows(List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
-        PageVerifier verifier = createPageVerifier(page, loader, controlSums);
-        return new VerifiedPage(page.stream().map(verifier::computeRow).toList(), verifier.getStatistics());
+        return createPageVerifier(page, loader, controlSums).computeRows(page);
     }
 
     /** Computes the same rows as {@link #computeRows}, each with its readings and baseline. */

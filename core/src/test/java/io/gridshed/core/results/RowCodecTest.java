@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.util.List;
@@ -23,7 +24,9 @@ class RowCodecTest {
                     2,
                     true,
                     "curtail@2026-08-14T21:00:00Z#9",
-                    List.of(new IntervalRange(0, 1), new IntervalRange(5, 9))),
+                    List.of(new IntervalRange(0, 1), new IntervalRange(5, 9)),
+                    "runtime",
+                    17),
             BaselineMethod.PJM_4_OF_5,
             -12,
             400,
@@ -34,13 +37,23 @@ class RowCodecTest {
             "add -5/3",
             ImmutableSet.of(ResultFlag.FALLBACK, ResultFlag.MISSING_READINGS),
             44,
-            "ab");
+            "ab",
+            new RampShed(3, -4));
 
     @Test
     void decodesWhatItEncodes() {
         byte[] encoded = RowCodec.encodeFields(RowCodec.formatFields(ROW));
 
-        assertThat(RowCodec.decodeRows(Bytes.concat(encoded, encoded))).containsExactly(ROW, ROW);
+        assertThat(RowCodec.decodeRows(Bytes.concat(encoded, encoded), 2)).containsExactly(ROW, ROW);
+    }
+
+    @Test
+    void reproducesTheBytesOfFormatVersion1() {
+        byte[] encoded = RowCodec.encodeFields(RowCodec.formatFields(ROW).subList(0, 20));
+
+        ResultRow decoded = RowCodec.decodeRows(encoded, 1).getFirst();
+
+        assertThat(RowCodec.encodeFields(RowCodec.formatFields(decoded))).isEqualTo(encoded);
     }
 
     /** Published hashes depend on this text, so a change needs a new format version. */
@@ -48,7 +61,7 @@ class RowCodecTest {
     void keepsTheCanonicalText() {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
                 .isEqualTo("=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
-                        + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab");
+                        + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }

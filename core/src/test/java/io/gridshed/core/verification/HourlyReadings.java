@@ -1,6 +1,8 @@
 package io.gridshed.core.verification;
 
 import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.results.InMemoryResult;
+import io.gridshed.core.results.ResultTotals;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -13,6 +15,9 @@ import java.util.List;
 /** Builds devices with hourly readings around one event in Chicago, and runs the verifier on them. */
 final class HourlyReadings {
     static final ZoneId CHICAGO = ZoneId.of("America/Chicago");
+
+    /** A reading with this value is flagged as impossible. */
+    static final int IMPOSSIBLE_WH = 1_000_000;
 
     /** Returns the energy of one hour, or null if the reading is missing. */
     @FunctionalInterface
@@ -27,6 +32,11 @@ final class HourlyReadings {
     List<Integer> eventDaysAgo = List.of();
     List<Integer> holidaysAgo = List.of();
     int minimumControlCount = 1;
+    EventFacts eventFacts = EventFacts.NONE;
+    boolean usesFirstMethodVersion;
+
+    /** The stratum of the devices that are added next. */
+    int stratum;
 
     HourlyReadings(String localStart, int hourCount) {
         start = LocalDateTime.parse(localStart).atZone(CHICAGO);
@@ -48,22 +58,29 @@ final class HourlyReadings {
             int daysAgo = (int) ChronoUnit.DAYS.between(time.toLocalDate(), start.toLocalDate());
             Integer wattHours = load.getWattHours(daysAgo, time.getHour());
             if (wattHours != null) {
-                builder.acceptReading(offset, wattHours, ReadingFlags.PRESENT);
+                builder.acceptReading(
+                        offset,
+                        wattHours,
+                        ReadingFlags.PRESENT | (wattHours == IMPOSSIBLE_WH ? ReadingFlags.IMPOSSIBLE : 0));
             }
         }
         int index = participants.size();
-        participants.add(new Participant("d" + index, index, "", "", type, 0, isTreated, "", List.of()));
+        participants.add(Participant.createUnregistered("d" + index, index, type, stratum, isTreated));
         readings.add(builder.buildReadings(index));
         return this;
     }
 
     /** Returns the row of the first device. */
     ResultRow computeRow(BaselineMethod method) {
-        return computePage(method).rows().getFirst();
+        return computeResult(method).rows().getFirst();
     }
 
-    Verifier.VerifiedPage computePage(BaselineMethod method) {
-        var verifier = new Verifier(new VerificationParameters(
+    ResultTotals computeTotals(BaselineMethod method) {
+        return computeResult(method).summary().computeTotals();
+    }
+
+    InMemoryResult computeResult(BaselineMethod method) {
+        var parameters = new VerificationParameters(
                 method,
                 start.toInstant(),
                 start.toInstant().plus(Duration.ofHours(hourCount)),
@@ -72,9 +89,10 @@ final class HourlyReadings {
                 convertToDates(holidaysAgo),
                 convertToDates(eventDaysAgo),
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
-                minimumControlCount));
-        var loader = new InMemoryReadings(readings);
-        return verifier.computeRows(participants, loader, verifier.sumControls(participants, loader));
+                minimumControlCount,
+                usesFirstMethodVersion ? null : VerificationParameters.METHOD_VERSION,
+                usesFirstMethodVersion ? null : eventFacts);
+        return InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
     }
 
     private List<LocalDate> convertToDates(List<Integer> daysAgo) {

@@ -10,7 +10,6 @@ import static io.gridshed.core.verification.BaselineMethod.NYISO_5_OF_10;
 import static io.gridshed.core.verification.BaselineMethod.PJM_4_OF_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.results.ResultSummary;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.HourlyReadings.Load;
 import java.util.Collections;
@@ -77,10 +76,10 @@ class VerifierTest {
     }
 
     @Test
-    void floorsAnAdjustedBaselineAtZero() {
+    void keepsANegativeAdjustedBaseline() {
         friday.addTreated((daysAgo, hour) -> daysAgo > 0 ? (hour < 16 ? 3000 : 1000) : 400);
 
-        assertThat(friday.computeRow(PJM_4_OF_5).shedWh()).isEqualTo(-3 * 400);
+        assertThat(friday.computeRow(PJM_4_OF_5).shedWh()).isEqualTo(3 * (1000 - 2600 - 400));
     }
 
     @Test
@@ -145,7 +144,7 @@ class VerifierTest {
     }
 
     @Test
-    void metersABatteryDirectlyWithoutAFloor() {
+    void metersABatteryWithoutControlsDirectly() {
         friday.addDevice(Participant.BATTERY_TYPE, true, (daysAgo, _) -> daysAgo > 0 ? -500 : -3000);
 
         ResultRow row = friday.computeRow(CONTROL_GROUP);
@@ -164,26 +163,26 @@ class VerifierTest {
     }
 
     @Test
-    void fallsBackWhenTheControlGroupIsTooSmall() {
+    void keepsAControlGroupThatIsBelowTheMinimum() {
         friday.minimumControlCount = 3;
         friday.addTreated(STANDARD).addControl(STANDARD).addControl(STANDARD);
 
         ResultRow row = friday.computeRow(CONTROL_GROUP);
 
-        assertThat(row.method()).isEqualTo(PJM_4_OF_5);
-        assertThat(row.shedWh()).isEqualTo(3300);
-        assertThat(row.flags()).containsExactly(ResultFlag.FALLBACK);
+        assertThat(row.method()).isEqualTo(CONTROL_GROUP);
+        assertThat(row.shedWh()).isZero();
+        assertThat(row.flags()).containsExactly(ResultFlag.SMALL_CONTROL_GROUP);
     }
 
     @Test
-    void fallsBackWhenTheControlsHaveAZeroProfile() {
+    void usesTheDifferenceWhenTheControlsHaveAZeroProfile() {
         friday.addTreated(STANDARD).addControl((daysAgo, _) -> daysAgo > 0 ? 0 : 500);
 
-        assertThat(friday.computeRow(CONTROL_GROUP).method()).isEqualTo(PJM_4_OF_5);
+        assertThat(friday.computeRow(CONTROL_GROUP).shedWh()).isEqualTo(3 * (1069 + 500 - 400));
     }
 
     @Test
-    void keepsASmallControlGroupWhenTheFallbackHasNoHistory() {
+    void usesTheMeanOfASmallControlGroupWithoutHistory() {
         friday.minimumControlCount = 150;
         friday.addTreated(limitHistory(STANDARD, 0))
                 .addControl(limitHistory((_, _) -> 1000, 0))
@@ -210,8 +209,7 @@ class VerifierTest {
             int controlWattHours = index < 10 ? 1001 : 1000;
             friday.addTreated(createFlatHistory(400)).addControl(createFlatHistory(controlWattHours));
         }
-        ResultTotals region =
-                ResultSummary.summarizePage(friday.computePage(CONTROL_GROUP)).computeTotals();
+        ResultTotals region = friday.computeTotals(CONTROL_GROUP);
 
         ResultTotals totals = ResultTotals.sumTotals(Collections.nCopies(4, region));
 
@@ -219,7 +217,7 @@ class VerifierTest {
         assertThat(totals.shedWh()).isEqualTo(720_000);
         assertThat(totals.roundingErrorWh()).isEqualTo(-120);
         assertThat(totals.shedLowWh()).isEqualTo(720_000);
-        assertThat(totals.shedHighWh()).isEqualTo(720_120 + Math.round(1.96 * totals.standardErrorWh()));
+        assertThat(totals.shedHighWh()).isEqualTo(720_120 + Math.round(1.966 * totals.standardErrorWh()));
     }
 
     /** Each row is 1800.3 Wh. By sha256sum, "1786741200 d0" has a dither of +0.35, and "1786741200 d2" of -0.14. */
@@ -230,7 +228,7 @@ class VerifierTest {
             friday.addTreated(limitHistory(STANDARD, 0)).addControl(limitHistory((_, _) -> controlWattHours, 0));
         }
 
-        List<ResultRow> rows = friday.computePage(CONTROL_GROUP).rows();
+        List<ResultRow> rows = friday.computeResult(CONTROL_GROUP).rows();
 
         assertThat(rows.get(0).shedWh()).isEqualTo(1801);
         assertThat(rows.get(2).shedWh()).isEqualTo(1800);

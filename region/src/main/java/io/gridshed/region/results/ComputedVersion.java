@@ -45,7 +45,7 @@ record ComputedVersion(List<Page> pages, List<ControlSums> controlSums, ResultSu
                         })
                         .toList())
                 .join();
-        ResultSummary summary = new ResultSummary();
+        ResultSummary summary = new ResultSummary(readings.parameters());
         pages.forEach(page -> summary.addSummary(page.summary));
         return new ComputedVersion(pages, controlSums, summary);
     }

@@ -34,7 +34,9 @@ record PublishedVersion(PublishedManifest<RegionalManifest> published, StoredVer
     /** Returns no rows for a page past the last, which a version with another method may have. */
     List<ResultRow> readRows(int pageIndex) {
         return pageIndex < getManifest().pageCount()
-                ? RowCodec.decodeRows(ResultEncoding.decompressBytes(readPart(pageIndex)))
+                ? RowCodec.decodeRows(
+                        ResultEncoding.decompressBytes(readPart(pageIndex)),
+                        getManifest().formatVersion())
                 : List.of();
     }
 

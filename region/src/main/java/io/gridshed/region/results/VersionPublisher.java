@@ -199,15 +199,26 @@ final class VersionPublisher implements AutoCloseable {
                 previousManifest == null ? 1 : previousManifest.version() + 1,
                 previous == null ? "" : previous.published().hash(),
                 stage,
-                reason,
+                describeReason(reason, previousManifest),
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(controlIndex, attemptId),
                 parameters,
                 content.pages().size(),
                 rowsRoot,
                 content.summary().computeTotals(),
-                content.summary().summarizeStrata(content.controlSums()));
+                content.summary().summarizeStrata(content.controlSums()),
+                content.summary().summarizeIntervals());
         return commitVersion(manifest, content.listParts(attemptId));
+    }
+
+    private static String describeReason(String reason, @Nullable RegionalManifest previous) {
+        return previous == null || previous.parameters().resolveMethodVersion() == VerificationParameters.METHOD_VERSION
+                ? reason
+                : "%s; the method version changed from %d to %d"
+                        .formatted(
+                                reason,
+                                previous.parameters().resolveMethodVersion(),
+                                VerificationParameters.METHOD_VERSION);
     }
 
     private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {
@@ -258,7 +269,9 @@ final class VersionPublisher implements AutoCloseable {
                 previous == null
                         ? VerificationParameters.MAX_LOOK_BACK_DAYS
                         : previous.parameters().lookBackDays(),
-                settings.minimumControlCount());
+                settings.minimumControlCount(),
+                VerificationParameters.METHOD_VERSION,
+                EventParticipants.describeEvent(event, intervalSeconds, control.getRegionTimeMillis()));
     }
 
     /** Other dates stay out of the parameters, so that they cause no new version. */

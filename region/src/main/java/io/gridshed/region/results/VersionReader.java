@@ -68,16 +68,20 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
                     .formatted(request.getDeviceId(), version.getManifest().region()));
         }
         ResultRow row = rows.get(rowIndex);
-        List<ControlSums> controlSums = version.readControlSums().stream()
-                .filter(sums -> sums.key().stratum() == row.participant().stratum())
-                .toList();
+        List<ControlSums> controlSums = DeviceProof.selectControlSums(version.readControlSums(), row.participant());
         Explanation explanation =
                 explainRows(version, List.of(row), controlSums).getFirst();
         List<MerkleTree.PathStep> path =
                 MerkleTree.computePath(rows.stream().map(RowCodec::hashRow).toList(), rowIndex);
         path.addAll(MerkleTree.computePath(version.getPageRoots(), pageIndex));
         return new DeviceProof(
-                version.published().signed(), row, explanation.readings(), explanation.baselineWh(), controlSums, path);
+                version.published().signed(),
+                row,
+                explanation.readings(),
+                explanation.baselineWh(),
+                explanation.rampInBaselineWh(),
+                controlSums,
+                path);
     }
 
     /** Recomputes published rows at their cut, and fails rather than return evidence that does not match them. */

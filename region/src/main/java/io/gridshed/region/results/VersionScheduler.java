@@ -10,6 +10,7 @@ import io.gridshed.core.results.ResultStage;
 import io.gridshed.region.control.ControlPlane;
 import java.util.HashMap;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,15 +84,38 @@ final class VersionScheduler {
         } else if (newest.getManifest().stage() == ResultStage.PROVISIONAL
                 && elapsedMillis >= settings.finalDelayS() * 1000L) {
             publisher.publishVersion(eventId, null, "The period for buffered readings has ended");
+        } else if (sharesIntervalsWithNewerMethod(event, newest.getManifest())) {
+            publisher.publishVersion(eventId, null, "An event that shares devices with this one has a newer result");
         } else {
             publishLateData(newest.getManifest(), nowMillis);
         }
     }
 
+    /** Method versions divide shared intervals differently, so a mix of them could credit one interval to two events. */
+    private boolean sharesIntervalsWithNewerMethod(RegionEvent event, RegionalManifest newest) {
+        if (!newest.parameters().usesFirstMethodVersion()) {
+            return false;
+        }
+        EventWindow window = EventWindow.computeWindow(event, source.getIntervalSeconds());
+        return control.getState().getEvents().stream().anyMatch(other -> {
+            PublishedVersion version = Iterables.getLast(store.getVersions(other.getEventId()), null);
+            return version != null
+                    && !version.getManifest().parameters().usesFirstMethodVersion()
+                    && window.overlapsWindow(version.getManifest().parameters())
+                    && RoaringBitmap.intersects(event.selectedDevices(), other.selectedDevices());
+        });
+    }
+
     private void publishLateData(RegionalManifest newest, long nowMillis) {
         Check lastCheck = lastChecks.getOrDefault(newest.eventId(), new Check(0, 0));
         long lastMillis = Math.max(lastCheck.timeMillis, newest.publishedAt().toEpochMilli());
-        if (nowMillis - lastMillis < settings.restatementIntervalS() * 1000L) {
+        // A version that was requested early lacks readings, and must not postpone the regular first one by an hour.
+        long provisionalMillis = newest.parameters()
+                .windowEnd()
+                .plusSeconds(settings.provisionalDelayS())
+                .toEpochMilli();
+        boolean isProvisionalDue = lastMillis < provisionalMillis && nowMillis >= provisionalMillis;
+        if (!isProvisionalDue && nowMillis - lastMillis < settings.restatementIntervalS() * 1000L) {
             return;
         }
         long changeIndex = StoredReadings.listInputRanges(newest.parameters()).stream()

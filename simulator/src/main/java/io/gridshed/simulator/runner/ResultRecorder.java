@@ -4,6 +4,7 @@ import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.results.ResultsClient;
+import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -46,15 +47,17 @@ final class ResultRecorder {
                 lastRequestedByEventId.put(eventId, version);
                 recordVersion(version, requestedMicros);
                 ResultTotals totals = version.event().manifest().totals();
+                Coverage coverage = totals.coverage();
                 List<String> missingRegions = version.event().manifest().missingRegions();
                 log.printProgress(String.format(
                         Locale.ROOT,
-                        "%s result version %d: %,.1f kWh (95%% interval %,.1f to %,.1f)%s",
+                        "%s result version %d: %,.1f kWh (95%% interval %,.1f to %,.1f)%s%s",
                         eventId,
                         version.event().manifest().version(),
                         totals.shedWh() / 1000.0,
                         totals.shedLowWh() / 1000.0,
                         totals.shedHighWh() / 1000.0,
+                        coverage == null ? "" : ", coverage " + coverage.computeMeasuredPercent() + "%",
                         missingRegions.isEmpty() ? "" : ", without " + missingRegions));
             } catch (ProblemException e) {
                 log.printProgress("request_results " + eventId + " failed: " + e.getMessage());
@@ -89,8 +92,7 @@ final class ResultRecorder {
     private static ResultRowRecord describeRow(RegionalManifest manifest, ResultRow row) {
         int windowIntervalCount = manifest.parameters().countWindowIntervals();
         int excludedIntervalCount = row.participant().excludedIntervals().stream()
-                .mapToInt(range -> Math.clamp(range.end(), 0, windowIntervalCount)
-                        - Math.clamp(range.start(), 0, windowIntervalCount))
+                .mapToInt(range -> range.countIntervalsWithin(0, windowIntervalCount))
                 .sum();
         boolean hasBaseline = !row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY);
         return new ResultRowRecord(

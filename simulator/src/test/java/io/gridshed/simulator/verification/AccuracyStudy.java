@@ -1,18 +1,14 @@
 package io.gridshed.simulator.verification;
 
-import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.results.ResultSummary;
+import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
-import io.gridshed.core.verification.Verifier;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
@@ -123,13 +119,13 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int eventSeconds, int
             if (isTreated && !inertDevices.get(index)) {
                 appliance.startCurtailment(createAction(type), ComfortLimit.APPLIANCE_DEFAULT);
             }
-            participants.add(new Participant(
-                    seed + "-" + index, index, "", "", type.getExternalName(), stratum, isTreated, "", List.of()));
+            participants.add(Participant.createUnregistered(
+                    seed + "-" + index, index, type.getExternalName(), stratum, isTreated));
             readings.add(meterAppliance(appliance).buildReadings(index));
             trueShedWh += appliance.getBaselineEnergyWattHours() - appliance.getEnergyWattHours();
         }
 
-        var verifier = new Verifier(new VerificationParameters(
+        var parameters = new VerificationParameters(
                 BaselineMethod.CONTROL_GROUP,
                 START,
                 START.plusSeconds((long) countWindowIntervals() * intervalSeconds),
@@ -138,22 +134,12 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int eventSeconds, int
                 List.of(),
                 List.of(),
                 historyDayCount,
-                VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT));
-        var loader = new InMemoryReadings(readings);
-        List<List<Participant>> pages = Lists.partition(participants, Verifier.PAGE_SIZE);
-        List<ControlSums> sums = pages.stream()
-                .map(page -> verifier.sumControls(page, loader))
-                .reduce(List.of(), ControlSums::mergeSums);
-        var summary = new ResultSummary();
-        double inertShedWh = 0;
-        for (List<Participant> page : pages) {
-            Verifier.VerifiedPage verified = verifier.computeRows(page, loader, sums);
-            summary.addSummary(ResultSummary.summarizePage(verified));
-            for (ResultRow row : verified.rows()) {
-                inertShedWh += inertDevices.get(row.participant().deviceIndex()) ? (double) row.shedWh() : 0;
-            }
-        }
-        ResultTotals totals = summary.computeTotals();
+                VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT);
+        InMemoryResult result = InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
+        double inertShedWh = inertDevices.stream()
+                .mapToDouble(index -> (double) result.rows().get(index).shedWh())
+                .sum();
+        ResultTotals totals = result.summary().computeTotals();
         return new Trial(
                 trueShedWh, totals, inertShedWh / inertDevices.cardinality() / (trueShedWh / totals.treatedCount()));
     }

@@ -1,0 +1,94 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.region.proto.EventSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * When an event's commands took effect. A revision changes nothing before the time at which the region applied it, so
+ * these times differ from the newest specification if that arrived late. Immutable.
+ */
+public final class CommandTimes {
+    /** From {@code timeMillis} on, devices return within {@code windowMillis} after {@code startMillis}. */
+    private record Restore(long timeMillis, long startMillis, long windowMillis, boolean isCancel) {}
+
+    private final RegionEvent event;
+    private final List<Restore> restores = new ArrayList<>();
+
+    public CommandTimes(RegionEvent event) {
+        this.event = event;
+        EventSpec previous = null;
+        for (EventRevision revision : event.revisions()) {
+            EventSpec spec = revision.spec();
+            if (previous == null
+                    || spec.getEndMillis() != previous.getEndMillis()
+                    || spec.getRestoreWindowMillis() != previous.getRestoreWindowMillis()) {
+                restores.add(
+                        new Restore(revision.timeMillis(), spec.getEndMillis(), spec.getRestoreWindowMillis(), false));
+            }
+            if (revision.cancelMillis() != 0) {
+                long rampMillis = revision.timeMillis() + spec.getCancelRampMillis() - revision.cancelMillis();
+                restores.add(new Restore(revision.timeMillis(), revision.cancelMillis(), rampMillis, true));
+            }
+            previous = spec;
+        }
+    }
+
+    /** Returns when the target began to hold. It is not before {@link #getEndMillis} if the event ended before its start. */
+    public long getStartMillis() {
+        EventRevision first = event.revisions().getFirst();
+        return followAmends(
+                first.logIndex(),
+                Math.max(first.timeMillis(), first.spec().getStartMillis()),
+                EventSpec::getStartMillis);
+    }
+
+    /** Returns when the first device could return because of the event's end or cancel. */
+    public long getEndMillis() {
+        return followRestores(Restore::startMillis);
+    }
+
+    /** Returns when the last device had to return. */
+    public long getHardEndMillis() {
+        return followRestores(restore -> restore.startMillis + restore.windowMillis);
+    }
+
+    /** Returns when the devices that {@code change} added began their curtailment. */
+    public long getBeginMillis(AssignmentChange change) {
+        return followAmends(
+                change.logIndex(),
+                Math.max(change.timeMillis(), change.notBeforeMillis()),
+                spec -> spec.getStartMillis() - spec.getRampInMillis());
+    }
+
+    /** Returns when the event's end or cancel ended the curtailment of a device that was not released before. */
+    public long getRestoreMillis(int deviceIndex) {
+        return followRestores(restore -> DeviceOffsets.getRestoreMillis(
+                event.getEventId(), deviceIndex, restore.startMillis, restore.windowMillis));
+    }
+
+    /** Applies the amends after {@code logIndex} that moved a time before it was reached. */
+    private long followAmends(long logIndex, long plannedMillis, ToLongFunction<EventSpec> getSpecifiedMillis) {
+        long millis = plannedMillis;
+        for (EventRevision revision : event.revisions()) {
+            if (revision.timeMillis() >= millis) {
+                break;
+            }
+            if (revision.logIndex() > logIndex) {
+                millis = Math.max(revision.timeMillis(), getSpecifiedMillis.applyAsLong(revision.spec()));
+            }
+        }
+        return millis;
+    }
+
+    private long followRestores(ToLongFunction<Restore> getPlannedMillis) {
+        long millis = Long.MIN_VALUE;
+        for (Restore restore : restores) {
+            long effectiveMillis =
+                    Math.max(getPlannedMillis.applyAsLong(restore), Math.min(millis, restore.timeMillis));
+            millis = restore.isCancel ? Math.min(millis, effectiveMillis) : effectiveMillis;
+        }
+        return millis;
+    }
+}

@@ -1,0 +1,47 @@
+package io.gridshed.core.results;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/**
+ * What a total and its confidence interval rest on.
+ *
+ * @param expectedIntervalCount the intervals of the window that belong to the event, summed over its treated devices
+ * @param measuredIntervalCount those with a usable reading and a baseline; the others contribute no shed
+ * @param unfinishedIntervalCount the intervals of the window that had not ended when the version was computed
+ * @param estimatedShedWh the part of the total that rests on running times and enrolled ratings, not on meters
+ * @param noMarginShedWh the part of the total whose error the confidence interval leaves out, because it rests on a
+ *     day-matching baseline, or on fewer than two controls of its own stratum
+ * @param noMarginDeviceCount the treated devices with such a part
+ */
+public record Coverage(
+        long expectedIntervalCount,
+        long measuredIntervalCount,
+        int unfinishedIntervalCount,
+        long estimatedShedWh,
+        long noMarginShedWh,
+        long noMarginDeviceCount) {
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0);
+
+    public boolean lacksIntervals() {
+        return measuredIntervalCount < expectedIntervalCount || unfinishedIntervalCount > 0;
+    }
+
+    /** Rounds down to a tenth, so that only a complete result shows 100.0. */
+    public BigDecimal computeMeasuredPercent() {
+        return expectedIntervalCount == 0
+                ? BigDecimal.valueOf(1000, 1)
+                : BigDecimal.valueOf(100 * measuredIntervalCount)
+                        .divide(BigDecimal.valueOf(expectedIntervalCount), 1, RoundingMode.DOWN);
+    }
+
+    Coverage addCoverage(Coverage other) {
+        return new Coverage(
+                expectedIntervalCount + other.expectedIntervalCount,
+                measuredIntervalCount + other.measuredIntervalCount,
+                Math.max(unfinishedIntervalCount, other.unfinishedIntervalCount),
+                estimatedShedWh + other.estimatedShedWh,
+                noMarginShedWh + other.noMarginShedWh,
+                noMarginDeviceCount + other.noMarginDeviceCount);
+    }
+}

@@ -1,0 +1,31 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.Lists;
+import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.core.verification.Verifier;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Both passes of the verifier on one thread, for participants that fit in memory. */
+public record InMemoryResult(List<ResultRow> rows, ResultSummary summary) {
+    /** @param participants in ascending order of device index */
+    public static InMemoryResult computeResult(
+            VerificationParameters parameters, List<Participant> participants, ReadingLoader readings) {
+        var verifier = new Verifier(parameters);
+        List<List<Participant>> pages = Lists.partition(participants, Verifier.PAGE_SIZE);
+        List<ControlSums> controlSums = pages.stream()
+                .map(page -> verifier.sumControls(page, readings))
+                .reduce(List.of(), ControlSums::mergeSums);
+        var result = new InMemoryResult(new ArrayList<>(), new ResultSummary(parameters));
+        for (List<Participant> page : pages) {
+            Verifier.VerifiedPage verified = verifier.computeRows(page, readings, controlSums);
+            result.rows.addAll(verified.rows());
+            result.summary.addSummary(ResultSummary.summarizePage(verified));
+        }
+        return result;
+    }
+}

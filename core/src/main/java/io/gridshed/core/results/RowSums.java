@@ -1,0 +1,72 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.core.verification.RampShed;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.core.verification.ResultRow;
+import java.util.Objects;
+
+/** The figures of a version that follow from its rows alone. All but the control count are of treated devices. */
+public final class RowSums {
+    final Multiset<ResultFlag> flags = EnumMultiset.create(ResultFlag.class);
+    long controlCount;
+    long estimatedShedWh;
+    long handoverSeconds;
+    RampShed ramps = RampShed.NONE;
+
+    private long treatedCount;
+    private long shedWh;
+    private long reboundWh;
+    private long grossDischargeWh;
+    private long missingIntervalCount;
+
+    public void addRow(ResultRow row) {
+        if (!row.participant().treated()) {
+            controlCount++;
+            return;
+        }
+        treatedCount++;
+        shedWh += row.shedWh();
+        reboundWh += row.reboundWh();
+        grossDischargeWh += row.grossDischargeWh();
+        missingIntervalCount += row.missingIntervalCount();
+        estimatedShedWh += row.flags().contains(ResultFlag.ESTIMATED_FROM_RUNTIME) ? row.shedWh() : 0;
+        handoverSeconds += Objects.requireNonNullElse(row.participant().handoverSeconds(), 0);
+        ramps = ramps.addShed(Objects.requireNonNullElse(row.ramps(), RampShed.NONE));
+        flags.addAll(row.flags());
+    }
+
+    void addSums(RowSums other) {
+        treatedCount += other.treatedCount;
+        controlCount += other.controlCount;
+        shedWh += other.shedWh;
+        reboundWh += other.reboundWh;
+        grossDischargeWh += other.grossDischargeWh;
+        missingIntervalCount += other.missingIntervalCount;
+        estimatedShedWh += other.estimatedShedWh;
+        handoverSeconds += other.handoverSeconds;
+        ramps = ramps.addShed(other.ramps);
+        flags.addAll(other.flags);
+    }
+
+    public long getTreatedCount() {
+        return treatedCount;
+    }
+
+    public long getShedWh() {
+        return shedWh;
+    }
+
+    public long getReboundWh() {
+        return reboundWh;
+    }
+
+    public long getGrossDischargeWh() {
+        return grossDischargeWh;
+    }
+
+    public long getMissingIntervalCount() {
+        return missingIntervalCount;
+    }
+}

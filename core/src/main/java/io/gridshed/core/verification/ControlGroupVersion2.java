@@ -1,0 +1,106 @@
+package io.gridshed.core.verification;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+import static io.gridshed.core.verification.PageReadings.MISSING;
+
+import io.gridshed.core.verification.ProfileBuilder.Profile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Method version 2 of {@code control_group}. Every device type is compared with its controls, however few they are. A
+ * day-matching method replaces them only if no control of the device's type has reported.
+ */
+final class ControlGroupVersion2 implements ControlGroupMethod {
+    private record ModelKey(StratumKey stratum, String deviceType) {}
+
+    private final DeviceInputs device;
+    private final Map<StratumKey, ControlSums> controlSums;
+    private final Map<ModelKey, StratumModel> models = new HashMap<>();
+    private final Profile zeroProfile;
+    private @Nullable StratumModel currentModel;
+
+    ControlGroupVersion2(DeviceInputs device, Map<StratumKey, ControlSums> controlSums) {
+        this.device = device;
+        this.controlSums = controlSums;
+        zeroProfile = new Profile(new long[device.positions.measuredCount()], List.of());
+    }
+
+    @Override
+    public List<ControlSums> sumControls(List<Participant> page) {
+        Map<StratumKey, ControlSums> sumsByStratum = new HashMap<>();
+        for (Participant participant : page) {
+            device.selectDevice(participant);
+            Profile profile = device.readDevice(device.averageProfiles, participant);
+            long[] profileValues = (profile == null ? zeroProfile : profile).values();
+            ControlSums sums = sumsByStratum.computeIfAbsent(
+                    new StratumKey(participant.stratum(), profile != null),
+                    key -> ControlSums.createEmpty(key, participant.deviceType(), device.positions.measuredCount()));
+            sums.requireArms().addDevice(participant.treated(), device.eventDayValues, profileValues);
+            if (!participant.treated()) {
+                sumsByStratum.put(
+                        sums.key(),
+                        sums.addControl(device.eventDayValues, profileValues, device.positions.windowEnd()));
+            }
+        }
+        return List.copyOf(sumsByStratum.values());
+    }
+
+    @Override
+    public Estimate estimateBaseline(Participant participant) {
+        Profile ownProfile = device.readDevice(device.averageProfiles, participant);
+        Profile profile = ownProfile == null ? zeroProfile : ownProfile;
+        var key = new StratumKey(participant.stratum(), ownProfile != null);
+        ControlSums sums = checkNotNull(controlSums.get(key), "The control sums lack %s", key);
+        StratumModel model = models.computeIfAbsent(
+                new ModelKey(key, participant.deviceType()),
+                _ -> new StratumModel(
+                        sums, listSums(participant.deviceType()), device.parameters.minimumControlCount()));
+        currentModel = model;
+        Baseline baseline = model.createBaseline(profile.values());
+
+        int readingCount = 0;
+        int comparedCount = 0;
+        for (int position = 0; participant.treated() && position < device.positions.windowEnd(); position++) {
+            if (device.eventDayValues[position] == MISSING) {
+                continue;
+            }
+            readingCount++;
+            if (baseline.isDefined(position)) {
+                comparedCount++;
+                if (sums.requireArms().lacksControls(position)) {
+                    device.flags.add(ResultFlag.POOLED_CONTROLS);
+                }
+            }
+        }
+        if (readingCount > 0 && comparedCount == 0) {
+            device.flags.add(ResultFlag.FALLBACK);
+            return device.matchDays(BaselineMethod.PJM_4_OF_5, device.fallbackProfiles, participant);
+        }
+        if (ownProfile == null) {
+            device.flags.add(ResultFlag.NO_PROFILE);
+        }
+        if (participant.treated() && sums.reportingCount() < device.parameters.minimumControlCount()) {
+            device.flags.add(ResultFlag.SMALL_CONTROL_GROUP);
+        }
+        return new Estimate(BaselineMethod.CONTROL_GROUP, baseline, profile.selectedDays(), "", key);
+    }
+
+    @Override
+    public void addResiduals(Baseline baseline, StratumStatistics statistics) {
+        checkNotNull(currentModel).addResiduals(baseline, device.eventDayValues, device.positions, statistics);
+    }
+
+    @Override
+    public boolean hasVariance(int position) {
+        return checkNotNull(currentModel).hasVariance(position);
+    }
+
+    private List<ControlSums> listSums(String deviceType) {
+        return controlSums.values().stream()
+                .filter(sums -> sums.requireArms().deviceType().equals(deviceType))
+                .toList();
+    }
+}

@@ -1,0 +1,88 @@
+package io.gridshed.core.verification;
+
+import static io.gridshed.core.verification.PageReadings.MISSING;
+
+import io.gridshed.core.verification.ProfileBuilder.Profile;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The readings, profiles and flags of the device that a pass over a page has reached. It reuses its buffers. */
+final class DeviceInputs {
+    /** One impossible reading is a transient error. A meter that repeats it is also wrong where it looks plausible. */
+    private static final int FAULTY_METER_READING_COUNT = 2;
+
+    final VerificationParameters parameters;
+    final Positions positions;
+    final PageReadings readings;
+    final ProfileBuilder methodProfiles;
+    final ProfileBuilder averageProfiles;
+    final ProfileBuilder fallbackProfiles;
+
+    /** The device's usable readings on the event day, by position. */
+    final long[] eventDayValues;
+
+    final Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
+
+    DeviceInputs(Verifier verifier, PageReadings readings) {
+        this.readings = readings;
+        parameters = verifier.parameters;
+        positions = verifier.methodCalendar.positions;
+        methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
+        averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);
+        fallbackProfiles = new ProfileBuilder(verifier.fallbackCalendar, readings);
+        eventDayValues = new long[verifier.fallbackCalendar.positionCount];
+    }
+
+    void selectDevice(Participant participant) {
+        readings.selectDevice(participant.deviceIndex());
+        flags.clear();
+    }
+
+    /** Fills {@link #eventDayValues}, and returns the device's profile, or null if it has too little history. */
+    @Nullable
+    Profile readDevice(ProfileBuilder profiles, Participant participant) {
+        readEventDay(profiles.calendar, participant);
+        return profiles.buildProfile();
+    }
+
+    void readEventDay(RuleCalendar calendar, Participant participant) {
+        if (!readings.readPositions(calendar.eventDay, eventDayValues)) {
+            Arrays.fill(eventDayValues, MISSING);
+        } else if (!parameters.usesFirstMethodVersion()
+                && readings.countImpossible(calendar.eventDay, positions.windowEnd()) >= FAULTY_METER_READING_COUNT) {
+            flags.add(ResultFlag.FAULTY_METER);
+            Arrays.fill(eventDayValues, MISSING);
+        }
+        int windowStart = positions.windowStart();
+        for (IntervalRange excluded : participant.excludedIntervals()) {
+            Arrays.fill(eventDayValues, windowStart + excluded.start(), windowStart + excluded.end(), MISSING);
+        }
+    }
+
+    /** Applies a day-matching method. A battery is metered directly instead. */
+    Estimate matchDays(BaselineMethod method, ProfileBuilder profiles, Participant participant) {
+        ProfileBuilder builder = participant.hasBatteryType() ? averageProfiles : profiles;
+        return adjustProfile(
+                participant.hasBatteryType() ? BaselineMethod.DIRECT_METERING : method,
+                builder.calendar,
+                readDevice(builder, participant));
+    }
+
+    Estimate adjustProfile(BaselineMethod method, RuleCalendar calendar, @Nullable Profile profile) {
+        if (profile == null) {
+            flags.add(ResultFlag.INSUFFICIENT_HISTORY);
+            return new Estimate(method, null, List.of(), "", null);
+        }
+        SameDayAdjustment adjustment = SameDayAdjustment.computeAdjustment(calendar, profile.values(), eventDayValues);
+        if (adjustment == null) {
+            flags.add(ResultFlag.UNADJUSTED);
+            adjustment = SameDayAdjustment.NONE;
+        }
+        boolean isFloored = parameters.usesFirstMethodVersion() && method != BaselineMethod.DIRECT_METERING;
+        Baseline baseline = adjustment.applyTo(profile.values(), isFloored);
+        return new Estimate(method, baseline, profile.selectedDays(), adjustment.description(), null);
+    }
+}

@@ -1,0 +1,44 @@
+package io.gridshed.core.verification;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/**
+ * What the control log says about an event besides its window and its participants.
+ *
+ * @param rampInIntervalCount the intervals before the window in which a device was commanded
+ * @param rampOutIntervalCount the intervals after the window that its restore window or cancel ramp reaches
+ * @param unfinishedIntervalCount the intervals of the window that had not ended at the version's cut
+ * @param firstIntervals by stratum, the offset of the first interval that is measured; empty without strata
+ * @param usedHoldoutCounts by stratum, the devices of the minimum holdout that the event selected; empty without strata
+ */
+public record EventFacts(
+        int rampInIntervalCount,
+        int rampOutIntervalCount,
+        int unfinishedIntervalCount,
+        List<Integer> firstIntervals,
+        List<Integer> usedHoldoutCounts) {
+    public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
+
+    public EventFacts {
+        checkArgument(
+                rampInIntervalCount >= 0 && rampOutIntervalCount >= 0,
+                "ramp_in_interval_count=%s and ramp_out_interval_count=%s must not be negative",
+                rampInIntervalCount,
+                rampOutIntervalCount);
+    }
+
+    /** Returns the offset from which {@code stratum} is measured. A late stratum is measured from its survey. */
+    public int findFirstInterval(int stratum) {
+        return stratum >= 0 && stratum < firstIntervals.size() ? firstIntervals.get(stratum) : -rampInIntervalCount;
+    }
+
+    public int countUsedHoldout(int stratum) {
+        return stratum >= 0 && stratum < usedHoldoutCounts.size() ? usedHoldoutCounts.get(stratum) : 0;
+    }
+
+    EventFacts withFinishedWindow() {
+        return new EventFacts(rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts);
+    }
+}
