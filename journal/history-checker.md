@@ -38,3 +38,12 @@ CPU-seconds with `-Xmx600m`, in one run. No history of 5,000,000 has been checke
 
 A history of 1,000,000 devices with one event and its cancel takes 14 s (56 CPU-seconds) in a heap of 600 MB, on a busy 32-core
 virtual machine.
+
+## Checks that could not fail
+
+| Defect | Options | Choice |
+|---|---|---|
+| The longest lag of any event loop, at any time, was slack for every row. One stall hid 711 overruns of 10 s | Lag per loop and second in a file of its own, which needs a map from device to loop; or lag in each row | Each row has `lag_us`: the age of the loop's oldest unfinished timer, task or input. A stopping loop first runs what is due, so the end of a history needs no slack. A curtailment that is *applied* late gets none either, since the agent checks `deliver_by` whenever it runs |
+| P4 demands a release only after 60 s, so a history that ended 45 s after its cancel passed with every release deleted | Refuse any history that ends within 60 s of a cancel, which lengthens the demo and most tests by a minute; or fail only if a release is still outstanding | The second, as `UNDECIDED`. Both storm variants now run for 200 s too |
+| A directory without one shard's files passed, because its devices then had no rows | | The run records its shard count, and each shard its number of logs |
+| A scenario written for P9 passed with P9 `untested` | Derive the claims from the timeline; or state them | Stated. A derivation would repeat each checker's conditions, and share their mistakes |

@@ -34,6 +34,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
+promises: [p1, p2, p3, p4, p5, p6]
 timeline:
   - {at_s: 1, action: disconnect_devices, devices: {fraction: 0.15}, mode: silent, backlog_h: 3, save_as: backlog}
   - {at_s: 5, action: submit_event, event_id: E1, scope: all, target_mw: 80, end_at_s: 3605, retry_until_s: 30}

@@ -43,6 +43,7 @@ behavior:
   thermostat_shed_factor_by_hour: [1, 0.8, 0.6]
   current_day_load_factor: 1.1
   rebound: {peak_factor: 0.6, decay_min: 30}
+promises: [p1, p2, p3, p5, p6, p7, p8]
 timeline:
   - {at_s: 30, action: submit_event, event_id: E1, scope: all, target_mw: 400, start_at_s: 120, end_at_s: 1800}
   - {at_s: 720, action: amend_event, event_id: E1, target_mw: 800}

@@ -19,6 +19,7 @@ network:
     - {class: home, fraction: 1, loss: 0.02, duplication: 0.02, delay_ms: {median: 40, p99: 400}}
   intra_site_round_trip_ms: 1
 clocks: {device_drift_ppm_max: 200, server_offset_ms_max: 100}
+promises: [p1, p2, p3, p5, p7, p8]
 timeline:
   - {at_s: 0, action: submit_event, event_id: E1, scope: {region: north}, target_mw: 0.5, end_at_s: 30, restore_window_s: 1, retry_until_s: 20}
   - {at_s: 8, action: disconnect_devices, devices: {curtailed_by: E1, fraction: 0.5}, mode: reset, save_as: moved}

@@ -17,6 +17,7 @@ network:
   loss_burst_length_mean: 1
   idle_mapping_timeout_s: [30, 180]
   device_outages: {rate_per_h: 0.1, duration_s: {median: 30, p99: 600}}
+promises: [p1, p2, p3, p4, p5]
 timeline:
   - {at_s: 10, action: submit_event, event_id: E1, target_mw: 26, end_at_s: 3600}
   - {at_s: 40, action: cancel_event, event_id: E1}

@@ -35,6 +35,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
+promises: [p1, p2, p3, p4, p5, p6, p7, p8]
 timeline:
   - {at_s: 30, action: submit_event, event_id: E0, scope: all, target_mw: 450, end_at_s: 3630}
   - {at_s: 50, action: cancel_event, event_id: E0}

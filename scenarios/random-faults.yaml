@@ -33,6 +33,7 @@ clocks:
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
 random_faults: {start_s: 10, end_s: 400, mean_gap_s: 20}
+promises: [p1, p2, p3, p4, p5, p6, p7, p8]
 timeline:
   - {at_s: 5, action: submit_event, event_id: E1, scope: all, target_mw: 8, end_at_s: 3600, retry_until_s: 60}
   - {at_s: 50, action: amend_event, event_id: E1, target_mw: 16, retry_until_s: 80}

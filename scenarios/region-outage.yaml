@@ -40,6 +40,7 @@ behavior:
   thermostat_override_rate_by_hour: [0.05, 0.08, 0.10]
   confirm_without_shed_fraction: 0.03
   enrolled_kw_error_by_region: {north: 1.2, west: 0.85}
+promises: [p1, p2, p3, p5, p6, p7, p8]
 timeline:
   - {at_s: 30, action: submit_event, event_id: E1, scope: all, target_mw: 400, start_at_s: 120, end_at_s: 1320}
   - {at_s: 360, action: disconnect_devices, devices: {region: north, fraction: 0.333}, mode: silent}

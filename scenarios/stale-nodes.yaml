@@ -35,6 +35,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
+promises: [p1, p2, p3, p4, p5, p6, p7, p8]
 timeline:
   # Devices return and a leader pauses during a first round. Another leader pauses during a cancel.
   - {at_s: 0, action: disconnect_devices, devices: {fraction: 0.08}, mode: silent, backlog_h: 2, save_as: returning}

@@ -1,6 +1,6 @@
 # The first storm of reconnect-storm with half of its reconnects in the first 2 s. A dispatch and a cancel fall within it.
 name: storm-burst
-duration_s: 130
+duration_s: 200
 seed: 1
 device_count: 5000000
 feeder_count: 3000
@@ -35,6 +35,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
+promises: [p1, p2, p3, p4, p5, p6]
 timeline:
   - {at_s: 0, action: disconnect_devices, devices: {region: north, fraction: 0.53}, mode: silent, backlog_h: 48, save_as: storm}
   # The second step reconnects a fifteenth of the others in those 2 s.

@@ -15,7 +15,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "check", description = "Check a recorded history against the promises. Exits with 1 on any violation.")
+@Command(
+        name = "check",
+        description = "Check a recorded history against the promises. Exits with 1 unless all are kept.")
 final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
@@ -37,6 +39,6 @@ final class CheckCommand implements Callable<Integer> {
             output.print(report.formatSummary());
             output.println("Violations: " + report.getViolationCount());
         }
-        return report.getViolationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        return report.hasPassed() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 }

@@ -39,11 +39,11 @@ final class RunSummary {
                         100 * (verified / event.trueShedKilowattHours() - 1));
             }
         }
-        if (result.check().getViolationCount() > 0) {
+        if (!result.check().hasPassed()) {
             output.print(result.check().formatSummary());
         }
         result.violations().forEach(violation -> output.println("VIOLATION: " + violation));
         output.printf(Locale.ROOT, "history      %,d violations%n", report.violationCount());
-        return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        return report.violationCount() == 0 && result.check().hasPassed() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 }

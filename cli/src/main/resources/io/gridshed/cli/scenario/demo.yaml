@@ -28,6 +28,7 @@ network:
   idle_mapping_timeout_s: [30, 180]
 clocks:
   device_drift_ppm_max: 200
+promises: [p1, p2, p3, p4, p5, p6, p7, p8]
 timeline:
   - {at_s: 1, action: submit_event, event_id: E1, scope: all, target_mw: 6, end_at_s: 3600, retry_until_s: 20}
   - {at_s: 20, action: amend_event, event_id: E1, target_mw: 10, retry_until_s: 40}

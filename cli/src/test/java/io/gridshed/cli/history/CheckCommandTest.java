@@ -12,18 +12,23 @@ import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.SimulatorRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckCommandTest {
     private final StringWriter output = new StringWriter();
     private final StringWriter errors = new StringWriter();
+
+    private int shardCount;
+    private List<String> promises = List.of("P1");
 
     @TempDir
     private Path directory;
@@ -50,6 +55,31 @@ class CheckCommandTest {
     }
 
     @Test
+    void failsIfAClaimedPromiseIsUntested() throws IOException {
+        promises = List.of("P1", "P9");
+        writeHistory(1, 2);
+
+        assertThat(runCommand("history", "check", directory.toString())).isEqualTo(1);
+        assertThat(output.toString()).containsPattern("P9 +UNTESTED");
+    }
+
+    @Test
+    void refusesHistoryWithoutEveryShardAndDeviceLog() throws IOException {
+        shardCount = 2;
+        writeHistory(1, 2);
+        var shard = new SimulatorRecord(10, 1, 1, 10, 1, 0, 0, 0, 0, 0, 0, 0, 1);
+        for (int index = 0; index < shardCount; index++) {
+            try (var history = HistoryWriter.createForShard(directory, index)) {
+                history.appendRecord(HistoryFile.SIMULATOR, shard);
+            }
+            assertThat(runCommand("history", "check", directory.toString())).isEqualTo(2);
+        }
+
+        assertThat(errors.toString())
+                .contains("1 finished shards and 2 of their 2", "2 finished shards and 2 of their 4");
+    }
+
+    @Test
     void refusesTruncatedLog() throws IOException {
         writeHistory(1, 2);
         Path log = directory.resolve("device-log-1.csv.gz");
@@ -68,7 +98,9 @@ class CheckCommandTest {
     private void writeHistory(long... indexes) throws IOException {
         try (var history = HistoryWriter.createWriter(directory);
                 var devices = history.createDeviceTable()) {
-            history.appendRecord(HistoryFile.RUN, new RunRecord(RunRecord.FORMAT_VERSION, "test", 1, 2, 0, 10, 60));
+            history.appendRecord(
+                    HistoryFile.RUN,
+                    new RunRecord(RunRecord.FORMAT_VERSION, "test", 1, 2, 0, 10, 60, shardCount, promises));
             for (int device = 0; device < 2; device++) {
                 devices.addRow(new DeviceRow("d" + device, "north", "f1", "thermostat", false, false));
                 try (var log = history.createTable(HistoryTables.DEVICE_LOG, device)) {

@@ -30,14 +30,14 @@ final class CancelDeliveryChecker extends PromiseChecker {
             case TRANSMITTED -> {
                 if (command != null) {
                     hasNewerInTransit[device] |= facts.deviceStates.compareWithApplied(device, command) > 0;
-                    checkTimeliness(device, row, command, facts.getTransitMicros());
+                    checkTimeliness(device, row, command, RunFacts.TRANSIT_MICROS + row.lagMicros());
                 }
             }
             case APPLIED -> {
                 if (command != null) {
                     // A curtailment may arrive after the release that superseded it was sent, and lost.
                     hasNewerInTransit[device] &= command.isCurtailment() && isAfterCancel(row, command);
-                    checkTimeliness(device, row, command, DELIVERY_WINDOW_MICROS + facts.getTransitMicros());
+                    checkTimeliness(device, row, command, DELIVERY_WINDOW_MICROS + RunFacts.TRANSIT_MICROS);
                 }
             }
             case LINK_DOWN, REBOOTED -> checkRelease(device, row.timeMicros());
@@ -49,6 +49,14 @@ final class CancelDeliveryChecker extends PromiseChecker {
     void finishCheck() {
         for (int device = 0; device < hasNewerInTransit.length; device++) {
             checkRelease(device, facts.endMicros);
+            EventFacts event = facts.deviceStates.curtailmentEvent[device];
+            if (event != null
+                    && facts.deviceStates.holdsCurtailment[device]
+                    && !hasNewerInTransit[device]
+                    && facts.isContactCutShort(
+                            device, event.getCancelAcknowledgedMicros(facts.devices.getRegions(device)))) {
+                countUndecidedCase();
+            }
         }
     }
 

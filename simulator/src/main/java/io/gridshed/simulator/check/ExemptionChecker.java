@@ -47,7 +47,7 @@ final class ExemptionChecker extends PromiseChecker {
 
     @Override
     void checkDeviceRow(int device, DeviceLogRow row) {
-        checkStopped(device, row.timeMicros());
+        checkStopped(device, row.timeMicros() - row.lagMicros());
         LoggedCommand command = row.command();
         boolean isCurtailment = command != null && command.isCurtailment();
         switch (row.kind()) {
@@ -56,7 +56,7 @@ final class ExemptionChecker extends PromiseChecker {
             case TRANSMITTED -> {
                 hasReleaseInTransit[device] |=
                         command != null && !isCurtailment && facts.deviceStates.compareWithApplied(device, command) > 0;
-                checkExempt(device, row, isCurtailment, facts.getTransitMicros());
+                checkExempt(device, row, isCurtailment, RunFacts.TRANSIT_MICROS + row.lagMicros());
             }
             case APPLIED -> {
                 hasReleaseInTransit[device] = false;
@@ -77,6 +77,11 @@ final class ExemptionChecker extends PromiseChecker {
         for (int device = 0; device < optedOutSinceMicros.length; device++) {
             checkStopped(device, facts.endMicros);
             checkReleased(device, facts.endMicros);
+            if (facts.deviceStates.holdsCurtailment[device]
+                    && !hasReleaseInTransit[device]
+                    && facts.isContactCutShort(device, exemptSinceMicros[device])) {
+                countUndecidedCase();
+            }
         }
     }
 
@@ -103,7 +108,7 @@ final class ExemptionChecker extends PromiseChecker {
 
     private void checkStopped(int device, long nowMicros) {
         long sinceMicros = optedOutSinceMicros[device];
-        if (facts.deviceStates.isCurtailing[device] && nowMicros - facts.getTransitMicros() > sinceMicros) {
+        if (facts.deviceStates.isCurtailing[device] && nowMicros - RunFacts.TRANSIT_MICROS > sinceMicros) {
             reportViolation(() -> "device_id=%s is curtailed at time_us=%d, after its opt-out at time_us=%d"
                     .formatted(facts.devices.getDeviceId(device), nowMicros, sinceMicros));
         }

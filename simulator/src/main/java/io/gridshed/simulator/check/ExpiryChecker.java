@@ -28,6 +28,7 @@ final class ExpiryChecker extends PromiseChecker {
             checkUnexpired(
                     device,
                     row.timeMicros(),
+                    row.lagMicros(),
                     row.kind() == DeviceLogKind.CURTAILMENT_ENDED ? appliedMicros[device] : 0);
         }
         if (row.kind() == DeviceLogKind.APPLIED && command != null && command.isCurtailment()) {
@@ -49,18 +50,18 @@ final class ExpiryChecker extends PromiseChecker {
     void finishCheck() {
         for (int device = 0; device < reportedExpiryMicros.length; device++) {
             if (facts.deviceStates.isCurtailing[device]) {
-                checkUnexpired(device, facts.endMicros, 0);
+                checkUnexpired(device, facts.endMicros, 0, 0);
             }
         }
     }
 
-    private void checkUnexpired(int device, long nowMicros, long earliestEndMicros) {
+    private void checkUnexpired(int device, long nowMicros, long lagMicros, long earliestEndMicros) {
         long expiresAtMicros = facts.deviceStates.expiresAtMicros[device];
         // A curtailment without any command has no expiry; the scope check reports it.
         if (expiresAtMicros == reportedExpiryMicros[device]) {
             return;
         }
-        boolean isUnexpired = nowMicros <= Math.max(expiresAtMicros, earliestEndMicros) + facts.simulatorLagMicros;
+        boolean isUnexpired = nowMicros <= Math.max(expiresAtMicros, earliestEndMicros) + lagMicros;
         if (!isUnexpired) {
             reportedExpiryMicros[device] = expiresAtMicros;
         }

@@ -23,6 +23,7 @@ abstract class PromiseChecker {
     final RunFacts facts;
     private final Promise promise;
     private final LongAdder caseCount = new LongAdder();
+    private final LongAdder undecidedCount = new LongAdder();
     private final AtomicLong violationCount = new AtomicLong();
     private final Queue<String> samples = new ConcurrentLinkedQueue<>();
 
@@ -48,6 +49,11 @@ abstract class PromiseChecker {
         }
     }
 
+    /** Counts a reachable device that had been sent no release when the history ended, before its time limit. */
+    final void countUndecidedCase() {
+        undecidedCount.increment();
+    }
+
     final void reportViolation(Supplier<String> violation) {
         if (violationCount.incrementAndGet() <= MAX_SAMPLE_COUNT) {
             samples.add(violation.get());
@@ -56,7 +62,13 @@ abstract class PromiseChecker {
 
     final CheckReport.PromiseResult getResult() {
         return new CheckReport.PromiseResult(
-                promise, promise.getStatement(), caseCount.sum(), violationCount.get(), List.copyOf(samples));
+                promise,
+                promise.getStatement(),
+                facts.claimedPromises.contains(promise.name()),
+                caseCount.sum(),
+                violationCount.get(),
+                undecidedCount.sum(),
+                List.copyOf(samples));
     }
 
     /** Names a row by the columns under which it can be found in the device log. */

@@ -9,7 +9,6 @@ import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.RunRecord;
-import io.gridshed.simulator.history.SimulatorRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +22,17 @@ final class RunFacts {
     /** How far region time may be from the reference clock. */
     static final long SERVER_SKEW_MICROS = MICROS_PER_SECOND;
 
+    /** How much later than a node's send a datagram may reach the simulator. */
+    static final long TRANSIT_MICROS = MICROS_PER_SECOND;
+
     /** More than two default keepalive intervals, so that an online device has made contact. */
     private static final long CONTACT_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
 
     final HistorySource source;
     final long endMicros;
 
-    /** The longest measured delay of the simulator itself, by which a row's time may be later than the real one. */
-    final long simulatorLagMicros;
+    /** The names of the promises that the run must put to the test. */
+    final List<String> claimedPromises;
 
     /** All attempts, in the order in which they were sent. */
     final List<OperatorRecord> attempts;
@@ -46,11 +48,7 @@ final class RunFacts {
         this.source = source;
         RunRecord run = source.readRun();
         endMicros = run.startMicros() + Math.round(run.durationSeconds() * MICROS_PER_SECOND);
-        simulatorLagMicros = Math.round(1000
-                * source.readRecords(HistoryFile.SIMULATOR).stream()
-                        .mapToDouble(SimulatorRecord::lagMaxMillis)
-                        .max()
-                        .orElse(0));
+        claimedPromises = run.promises();
         attempts = source.readRecords(HistoryFile.OPERATOR).stream()
                 .sorted(comparingLong(OperatorRecord::sentMicros))
                 .toList();
@@ -78,15 +76,21 @@ final class RunFacts {
         return attemptsByRequestId.get(attempt.requestId()).getFirst().sentMicros();
     }
 
-    /** Returns how much later than a node's send a datagram may be logged as transmitted. */
-    long getTransitMicros() {
-        return MICROS_PER_SECOND + simulatorLagMicros;
-    }
-
     /** Returns whether the device, as its rows so far show it, must have reached its region after {@code afterMicros}. */
     boolean hasMadeContact(int device, long afterMicros, long nowMicros) {
         long sinceMicros = nowMicros - CONTACT_TIMEOUT_MICROS;
-        return Math.max(afterMicros, deviceStates.onlineSinceMicros[device]) <= sinceMicros
+        return afterMicros <= sinceMicros && wasReachable(device, sinceMicros, nowMicros);
+    }
+
+    /** Returns whether only the end of the history keeps {@link #hasMadeContact} from becoming true. */
+    boolean isContactCutShort(int device, long afterMicros) {
+        return afterMicros <= endMicros
+                && afterMicros > endMicros - CONTACT_TIMEOUT_MICROS
+                && wasReachable(device, afterMicros, endMicros);
+    }
+
+    private boolean wasReachable(int device, long sinceMicros, long nowMicros) {
+        return deviceStates.onlineSinceMicros[device] <= sinceMicros
                 && devices.getRegions(device).stream()
                         .allMatch(region -> faults.canServe(region, sinceMicros, nowMicros));
     }

@@ -21,7 +21,8 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
         super(
                 "device-log",
                 ".csv.gz",
-                "time_us,device_id,kind,epoch,index,event_id,action,expires_at_us,content_hash,request_sent_us");
+                "time_us,device_id,kind,epoch,index,event_id,action,expires_at_us,content_hash,request_sent_us",
+                "lag_us");
     }
 
     @Override
@@ -43,6 +44,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
             writer.addText(command.contentHash());
         }
         HistoryTables.writeOptionalTime(writer, row.requestSentMicros());
+        HistoryTables.writeOptionalTime(writer, row.lagMicros());
     }
 
     @Override
@@ -52,7 +54,8 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
                 cells.get(1).getText(),
                 parseKind(cells.get(2)),
                 parseCommand(cells),
-                HistoryTables.parseOptionalTime(cells.get(9)));
+                HistoryTables.parseOptionalTime(cells.get(9)),
+                HistoryTables.parseOptionalTime(cells.get(10)));
     }
 
     private static DeviceLogKind parseKind(CsvReader.Column cell) {

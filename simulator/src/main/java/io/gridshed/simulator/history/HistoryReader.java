@@ -32,7 +32,7 @@ public final class HistoryReader implements HistorySource {
         this.directory = directory;
     }
 
-    /** Reads the run's parameters, and checks the format version. */
+    /** Reads the run's parameters, and checks the format version and that no shard is missing. */
     @Override
     public RunRecord readRun() {
         List<RunRecord> runs = readRecords(HistoryFile.RUN);
@@ -44,7 +44,21 @@ public final class HistoryReader implements HistorySource {
             throw new InvalidInputException("%s: format_version=%d is not supported; expected %d"
                     .formatted(directory, run.formatVersion(), RunRecord.FORMAT_VERSION));
         }
+        checkShards(run.shardCount());
         return run;
+    }
+
+    /** A shard ends with a simulator record. It has a device log per event loop, and one for its offline devices. */
+    private void checkShards(int shardCount) {
+        List<SimulatorRecord> shards = readRecords(HistoryFile.SIMULATOR);
+        int expectedLogCount =
+                shards.stream().mapToInt(shard -> shard.threadCount() + 1).sum();
+        int logCount = listFiles(HistoryTables.DEVICE_LOG).size();
+        if (shardCount > 0 && (shards.size() != shardCount || logCount != expectedLogCount)) {
+            throw new InvalidInputException(
+                    "%s: the run has shard_count=%d, but the directory has the output of %d finished shards and %d of their %d device logs. Copy every shard's files into it."
+                            .formatted(directory, shardCount, shards.size(), logCount, expectedLogCount));
+        }
     }
 
     @Override
@@ -83,7 +97,7 @@ public final class HistoryReader implements HistorySource {
 
     public <T> void forEachRow(HistoryTable<T> table, Path file, Consumer<T> consumer) {
         try (CsvReader reader =
-                CsvReader.openReader(HistoryStreams.openFile(file), file.toString(), table.getColumns())) {
+                CsvReader.openReader(HistoryStreams.openFile(file), file.toString(), table.getRequiredColumns())) {
             Supplier<T> parser = table.createParser(table.bindColumns(reader));
             while (reader.nextRow()) {
                 consumer.accept(parser.get());

@@ -5,17 +5,21 @@ import io.gridshed.api.csv.CsvWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A kind of CSV file in the history directory, and the type of its rows. */
 public abstract class HistoryTable<T> {
     private final String baseName;
     private final String extension;
+    private final List<String> requiredColumns;
     private final List<String> columns;
 
-    HistoryTable(String baseName, String extension, String header) {
+    HistoryTable(String baseName, String extension, String header, String... optionalColumns) {
         this.baseName = baseName;
         this.extension = extension;
-        this.columns = List.of(header.split(",", -1));
+        requiredColumns = List.of(header.split(",", -1));
+        columns = Stream.concat(requiredColumns.stream(), Stream.of(optionalColumns))
+                .toList();
     }
 
     final String getBaseName() {
@@ -24,6 +28,10 @@ public abstract class HistoryTable<T> {
 
     final String getExtension() {
         return extension;
+    }
+
+    final List<String> getRequiredColumns() {
+        return requiredColumns;
     }
 
     final List<String> getColumns() {

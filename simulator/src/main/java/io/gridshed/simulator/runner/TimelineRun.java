@@ -3,6 +3,7 @@ package io.gridshed.simulator.runner;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;
@@ -26,7 +27,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final HistoryWriter history;
     private final RunLog log;
     private final Deployment.ServerStepExecutor serverSteps;
-    private final boolean isOperator;
+    private final Shard shard;
     private final Map<String, OperatorClient> clientsBySite;
     private final OperatorClient center;
     private final RequestSender sender;
@@ -42,7 +43,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             RunLog log,
             Deployment.ServerStepExecutor serverSteps,
             Shard shard) {
-        isOperator = shard.index() == 0;
+        this.shard = shard;
         this.scenario = scenario;
         this.fleet = fleet;
         this.history = history;
@@ -69,12 +70,14 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                         scenario.deviceCount(),
                         log.getStartMicros(),
                         scenario.durationSeconds(),
-                        scenario.telemetry().intervalSeconds()));
+                        scenario.telemetry().intervalSeconds(),
+                        shard.count(),
+                        scenario.promises().stream().map(Promise::name).toList()));
         Timeline.sleepUntil(log.getStartMicros());
         fleet.startTimeline();
         try (fleet;
                 monitor) {
-            if (isOperator) {
+            if (shard.index() == 0) {
                 monitor.startPolling();
             }
             new Timeline(scenario, log.getStartMicros(), this).runSteps();
@@ -102,7 +105,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                 log.printProgress(step.source().path("action").asText());
             }
             case Step.OnServers(ServerStep action) -> serverSteps.runStep(action, step.saveAs(), startedCallback);
-            case Step.ByOperator action when !isOperator -> operatorSteps.observeStep(step, action.step(), stepIndex);
+            case Step.ByOperator action
+            when shard.index() != 0 -> operatorSteps.observeStep(step, action.step(), stepIndex);
             case Step.ByOperator action -> operatorSteps.runStep(step, action, stepIndex, startedCallback);
         }
     }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.simulator.appliance.BehaviorSettings;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fleet.settings.ClockSettings;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
@@ -30,6 +31,7 @@ public record Scenario(
         ClockSettings clocks,
         BehaviorSettings behavior,
         @Nullable RandomFaults randomFaults,
+        List<Promise> promises,
         List<Step> timeline) {
 
     /**
@@ -71,6 +73,7 @@ public record Scenario(
         network = requireNonNullElse(network, NetworkSettings.DEFAULT);
         clocks = requireNonNullElse(clocks, ClockSettings.DEFAULT);
         behavior = requireNonNullElse(behavior, BehaviorSettings.DEFAULT);
+        promises = List.copyOf(requireNonNullElse(promises, List.of()));
         timeline = List.copyOf(requireNonNullElse(timeline, List.of()));
         var _ = new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
         TimelineValidator.checkSteps(

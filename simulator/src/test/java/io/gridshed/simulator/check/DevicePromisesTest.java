@@ -16,6 +16,7 @@ import static io.gridshed.simulator.history.DeviceLogKind.OPTED_IN;
 import static io.gridshed.simulator.history.DeviceLogKind.OPTED_OUT;
 import static io.gridshed.simulator.history.DeviceLogKind.REBOOTED;
 import static io.gridshed.simulator.history.DeviceLogKind.TRANSMITTED;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -154,6 +155,18 @@ class DevicePromisesTest {
         }
 
         @Test
+        void failsHistoryThatEndsBeforeAnOnlineDeviceIsSentItsRelease() {
+            HistoryBuilder history = createCurtailedHistory(95).cancelEvent(50, ALL_REGIONS);
+            assertThat(history.checkHistory().hasPassed()).isFalse();
+            assertThat(history.checkHistory().formatSummary()).containsPattern("P4 +UNDECIDED");
+
+            assertThat(history.deliverCommand(52, "n1", createRelease(11))
+                            .checkHistory()
+                            .hasPassed())
+                    .isTrue();
+        }
+
+        @Test
         void detectsOnlineDeviceThatIsSentNoRelease() {
             createCurtailedHistory(200).cancelEvent(50, ALL_REGIONS).assertViolates("was sent nothing", Promise.P4);
         }
@@ -193,6 +206,18 @@ class DevicePromisesTest {
                     .addRow(300, "s1", CURTAILMENT_STARTED)
                     .addRow(300, "s1", CURTAILMENT_ENDED)
                     .assertViolates("device_id=s1", Promise.P5);
+        }
+
+        @Test
+        void allowsOnlyTheLagOfThatDeviceAtThatTime() {
+            createCurtailedHistory(1000)
+                    .addLateRow(710, "n1", CURTAILMENT_ENDED, 10)
+                    .assertKeeps(Promise.P5);
+            createCurtailedHistory(1000)
+                    .addLateRow(100, "n1", LINK_UP, 30)
+                    .addLateRow(710, "s1", LINK_UP, 30)
+                    .addLateRow(710, "n1", CURTAILMENT_ENDED, 9)
+                    .assertViolates("after expires_at_us", Promise.P5);
         }
 
         @Test

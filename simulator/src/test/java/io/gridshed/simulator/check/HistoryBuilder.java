@@ -85,6 +85,13 @@ final class HistoryBuilder {
         return this;
     }
 
+    HistoryBuilder addLateRow(double seconds, String deviceId, DeviceLogKind kind, int lagSeconds) {
+        history.appendRow(
+                HistoryTables.DEVICE_LOG,
+                new DeviceLogRow(toMicros(seconds), deviceId, kind, null, 0, lagSeconds * 1_000_000L));
+        return this;
+    }
+
     HistoryBuilder addReply(double seconds, String deviceId, LoggedCommand command, double requestSeconds) {
         history.appendRow(
                 HistoryTables.DEVICE_LOG,

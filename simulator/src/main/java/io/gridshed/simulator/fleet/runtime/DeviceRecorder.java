@@ -160,6 +160,7 @@ final class DeviceRecorder {
     }
 
     private void addRow(DeviceLogKind kind, @Nullable LoggedCommand command, long requestSentMicros) {
-        log.deviceLog.addRow(new DeviceLogRow(loop.getNowMicros(), deviceId, kind, command, requestSentMicros));
+        log.deviceLog.addRow(
+                new DeviceLogRow(loop.getNowMicros(), deviceId, kind, command, requestSentMicros, loop.getLagMicros()));
     }
 }

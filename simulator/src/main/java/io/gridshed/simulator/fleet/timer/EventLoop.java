@@ -42,7 +42,8 @@ public final class EventLoop {
     private long nextTaskTick = nowMicros / 1000;
     private long nextTimerTick = nextTaskTick;
     private long timersRunMicros;
-    private volatile boolean isStopping;
+    private long inputDrainedMicros = nowMicros;
+    private volatile long stopTick = Long.MAX_VALUE;
 
     /** The work of a loop besides its tasks. */
     public interface Worker {
@@ -75,7 +76,7 @@ public final class EventLoop {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
-                while (!isStopping) {
+                while (Math.min(nextTaskTick, nextTimerTick) <= stopTick) {
                     runIteration(worker);
                 }
                 termination.complete(null);
@@ -102,9 +103,9 @@ public final class EventLoop {
         enqueueCall(new Call<>(call, new CompletableFuture<>(), false));
     }
 
-    /** Ends the thread. The result fails if the loop had failed. Thread-safe. */
+    /** Ends the thread once it has run what is due now. The result fails if the loop had failed. Thread-safe. */
     public CompletableFuture<Void> stopThread() {
-        isStopping = true;
+        stopTick = ReferenceClock.getMicros() / 1000;
         return termination;
     }
 
@@ -146,6 +147,13 @@ public final class EventLoop {
         return getNowMillis() - nextTimerTick > millis;
     }
 
+    /** Returns the longest time, in whole ticks, for which the present unit of work or any waiting one has been due. */
+    public long getLagMicros() {
+        // The counters advance before their tick runs.
+        long oldestTick = Math.min(Math.min(nextTaskTick, nextTimerTick) - 1, inputDrainedMicros / 1000);
+        return (getNowMillis() + 1 - oldestTick) * 1000;
+    }
+
     /** Returns the lag of every task and timer since the previous call. */
     public Histogram takeLagMicros() {
         Histogram copy = lagMicros.copy();
@@ -175,7 +183,12 @@ public final class EventLoop {
             updateTime();
             call.run();
         }
+        updateTime();
+        long pollMicros = nowMicros;
         boolean hasMoreInput = worker.pollInput();
+        if (!hasMoreInput) {
+            inputDrainedMicros = pollMicros;
+        }
         updateTime();
         long pollDeadlineMicros = nowMicros + MAX_POLL_INTERVAL_MICROS;
         while (nextTaskTick <= getNowMillis() && nowMicros < pollDeadlineMicros) {
