@@ -1,5 +1,7 @@
 package io.gridshed.center.openadr;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -23,6 +25,9 @@ final class Documents {
 
     /** The most objects in one page of a list. */
     static final int PAGE_SIZE = 50;
+
+    static final String NEW_EVENT_CANCEL_ERROR = "A new event cannot start at 0001-01-01 with a duration of zero,"
+            + " which is a cancel; omit intervalPeriod.duration or make it positive";
 
     static final ObjectMapper MAPPER = JsonMapper.builder()
             .defaultPropertyInclusion(
@@ -48,6 +53,8 @@ final class Documents {
 
     static String formatDocument(Record message) {
         String document = toTree(message).toString();
+        Checks.checkInput(
+                UTF_8.newEncoder().canEncode(document), "A string of the document has an unpaired UTF-16 surrogate");
         Checks.checkInput(
                 Utf8.encodedLength(document) <= MAX_DOCUMENT_BYTES,
                 "The document must have at most " + MAX_DOCUMENT_BYTES + " bytes");
@@ -95,16 +102,55 @@ final class Documents {
         JsonNode period = event.path("intervalPeriod");
         if (period.hasNonNull("start")) {
             return isCancelPeriod(period)
-                    || (Times.isBeginningOfTime(period.path("start").asText())
-                            && Times.isZeroDuration(event.path("duration").asText()));
+                    || (hasMinimalStart(event) && hasZeroDuration(event) && !hasPositiveDuration(event));
         }
         JsonNode intervals = event.path("intervals");
         return !intervals.isEmpty()
                 && Streams.stream(intervals).allMatch(interval -> isCancelPeriod(interval.path("intervalPeriod")));
     }
 
+    /**
+     * Returns whether {@code event} cancels {@code stored}. Beside intervals that have a duration, an event's own
+     * {@code PT0S} is the schema's default, unless one revision sets both it and the start to their minimal values.
+     *
+     * @throws InvalidInputException if {@code event} could be either a cancel or no change
+     */
+    static boolean isCancellation(JsonNode event, OpenAdrObject stored) {
+        if (isCancellation(event)) {
+            return true;
+        }
+        if (!hasMinimalStart(event) || !hasZeroDuration(event)) {
+            return false;
+        }
+        ObjectNode previous = readStoredDocument(stored);
+        if (hasZeroDuration(previous)) {
+            return false;
+        }
+        if (!hasMinimalStart(previous)) {
+            return true;
+        }
+        previous.set("duration", event.get("duration"));
+        Checks.checkInput(
+                !parseDocument(previous, Messages.Event.class).equals(parseDocument(event, Messages.Event.class)),
+                "A revision that only sets duration=PT0S is ambiguous; to cancel, set intervalPeriod.duration=PT0S");
+        return false;
+    }
+
+    /** Returns whether {@code event} has a {@code duration} other than zero at any depth. */
+    static boolean hasPositiveDuration(JsonNode event) {
+        return event.findValues("duration").stream()
+                .anyMatch(duration -> duration.isTextual() && !Times.isZeroDuration(duration.asText()));
+    }
+
+    private static boolean hasMinimalStart(JsonNode event) {
+        return Times.isBeginningOfTime(event.at("/intervalPeriod/start").asText());
+    }
+
+    private static boolean hasZeroDuration(JsonNode eventOrPeriod) {
+        return Times.isZeroDuration(eventOrPeriod.path("duration").asText());
+    }
+
     private static boolean isCancelPeriod(JsonNode period) {
-        return Times.isBeginningOfTime(period.path("start").asText())
-                && Times.isZeroDuration(period.path("duration").asText());
+        return Times.isBeginningOfTime(period.path("start").asText()) && hasZeroDuration(period);
     }
 }

@@ -75,8 +75,11 @@ final class EventDispatcher {
 
     /** Returns whether {@code event}, taken as a first revision, has a step that has not ended. */
     boolean hasRemainingStep(Event event, Program program, long modifiedMillis) {
-        List<TargetStep> steps = new StepPlanner(event, program, settings).planSteps(modifiedMillis);
-        return StepPlanner.findStep(steps, replica.getEpochMillis()).isPresent();
+        var planner = new StepPlanner(event, program, settings);
+        planner.checkFirstRevision(modifiedMillis);
+        long nowMillis = replica.getEpochMillis();
+        return StepPlanner.findStep(planner.planSteps(modifiedMillis, nowMillis), nowMillis)
+                .isPresent();
     }
 
     /** Cancels every dispatch event of {@code base}, at once and for good. */
@@ -151,15 +154,27 @@ final class EventDispatcher {
         return replica.readState(state -> state.getEvents().findEvent(link.getActiveEventId()));
     }
 
-    /** An amendment that still starts "now" keeps its anchor, so that it does not restart the steps. */
+    /** An amendment restarts neither the steps of an event that starts "now" nor the bound of an open-ended one. */
     private void planSteps(EventLink.Builder link, Event event, Program program, long modifiedMillis) {
         var planner = new StepPlanner(event, program, settings);
+        long nowMillis = replica.getEpochMillis();
+        if (link.getRevision() == 1 && link.getEventIdsCount() == 0) {
+            planner.checkFirstRevision(Math.min(modifiedMillis, nowMillis));
+        }
+        link.clearSteps();
+        if (!planner.hasPayload()) {
+            return;
+        }
         if (!planner.isAnchored()) {
             link.clearAnchorMillis();
         } else if (link.getAnchorMillis() == 0) {
-            link.setAnchorMillis(Math.min(modifiedMillis, replica.getEpochMillis()));
+            link.setAnchorMillis(Math.min(modifiedMillis, nowMillis));
         }
-        link.clearSteps().addAllSteps(planner.planSteps(link.getAnchorMillis()));
+        long dispatchMillis = findActiveEvent(link.build())
+                .filter(active -> nowMillis < active.getEndMillis())
+                .map(active -> Math.min(nowMillis, active.getStartMillis()))
+                .orElse(nowMillis);
+        link.addAllSteps(planner.planSteps(link.getAnchorMillis(), dispatchMillis));
     }
 
     private void prepareOperation(
@@ -182,7 +197,7 @@ final class EventDispatcher {
         Optional<TargetStep> step = StepPlanner.findStep(link.getStepsList(), nowMillis);
         if (step.isEmpty()) {
             checkInput(
-                    base.getChangeCount() > 0 || link.getStepsCount() == 0,
+                    base.getChangeCount() > 0 || active.isPresent() || link.getStepsCount() == 0,
                     "Every interval that sheds has already ended");
             // The amendment ends the event, so devices return as they do at its end.
             unfinished.ifPresent(record -> {

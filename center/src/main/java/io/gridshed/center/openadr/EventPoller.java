@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultimap;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
@@ -17,9 +16,12 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestRunner;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.PolledOrigin;
+import io.gridshed.core.center.proto.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ final class EventPoller {
 
     private final String serverName;
     private final List<String> programNames;
-    private final List<String> ownTargets;
+    private final OpenAdrSettings settings;
     private final VtnClient client;
     private final CenterReplica replica;
     private final ObjectStore store;
@@ -61,7 +63,7 @@ final class EventPoller {
             EventDispatcher dispatcher) {
         this.serverName = serverName;
         programNames = requireNonNull(settings.servers().get(serverName)).programNames();
-        ownTargets = settings.targets();
+        this.settings = settings;
         this.client = client;
         this.replica = replica;
         this.store = store;
@@ -79,12 +81,14 @@ final class EventPoller {
         Map<String, OpenAdrObject> storedEvents = store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> event.getOrigin().getServerName().equals(serverName))
                 .collect(Collectors.toMap(event -> event.getOrigin().getRemoteId(), event -> event));
+        var reader = TargetedReader.createReader(client, settings.targets());
         Map<String, JsonNode> programs = Maps.filterValues(
-                listObjects("/programs", ImmutableMultimap.of()),
+                reader.listObjects("/programs", ImmutableMultimap.of()),
                 program -> programNames.contains(program.path("programName").asText()));
         Map<String, JsonNode> documents = new LinkedHashMap<>();
         for (String programId : programs.keySet()) {
-            documents.putAll(listObjects("/events", ImmutableMultimap.of("programID", programId, "active", "true")));
+            documents.putAll(
+                    reader.listObjects("/events", ImmutableMultimap.of("programID", programId, "active", "true")));
         }
         List<IOException> fetchFailures = new ArrayList<>();
         for (OpenAdrObject stored : storedEvents.values()) {
@@ -92,7 +96,7 @@ final class EventPoller {
             if (!documents.containsKey(remoteId) && isUnfinished(stored)) {
                 // Pages shift when an event is deleted during the poll, so absence from the list proves nothing.
                 try {
-                    client.fetchEvent(remoteId)
+                    reader.fetchEvent(stored)
                             .ifPresentOrElse(
                                     document -> documents.put(remoteId, document),
                                     () -> dispatcher.cancelEvent(createCaller(), stored, /* isDeleted= */ true));
@@ -105,8 +109,8 @@ final class EventPoller {
         // Cancels go first, because a creation can wait for the quote of a region that is cut off.
         documents.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> !Documents.isCancellation(entry.getValue())))
-                .forEachOrdered(entry ->
-                        tryDocument(entry.getKey(), entry.getValue(), storedEvents.get(entry.getKey()), programs));
+                .forEachOrdered(entry -> tryDocument(
+                        entry.getKey(), entry.getValue(), storedEvents.get(entry.getKey()), programs, reader));
         if (!fetchFailures.isEmpty()) {
             throw fetchFailures.getFirst();
         }
@@ -118,20 +122,13 @@ final class EventPoller {
         }
     }
 
-    /** A server returns an object that has targets only to a query that names one, and other objects only to one that does not. */
-    private Map<String, JsonNode> listObjects(String path, Multimap<String, String> filters) throws IOException {
-        Map<String, JsonNode> objects = client.listObjects(path, filters);
-        if (!ownTargets.isEmpty()) {
-            Multimap<String, String> targetedFilters = LinkedHashMultimap.create(filters);
-            targetedFilters.putAll("targets", ownTargets);
-            objects.putAll(client.listObjects(path, targetedFilters));
-        }
-        return objects;
-    }
-
     /** One defective event must not hold up the others. */
     private void tryDocument(
-            String remoteId, JsonNode document, @Nullable OpenAdrObject stored, Map<String, JsonNode> programs) {
+            String remoteId,
+            JsonNode document,
+            @Nullable OpenAdrObject stored,
+            Map<String, JsonNode> programs,
+            TargetedReader reader) {
         Failure failure = failuresByRemoteId.get(remoteId);
         if (failure != null
                 && failure.document().equals(document)
@@ -139,10 +136,11 @@ final class EventPoller {
             return;
         }
         try {
-            applyDocument(remoteId, document, stored, programs);
+            applyDocument(remoteId, document, stored, programs, reader);
             failuresByRemoteId.remove(remoteId);
         } catch (InvalidInputException e) {
-            recordFailure(remoteId, new Failure(document, Long.MAX_VALUE), e);
+            commitRefusal(remoteId, document, String.valueOf(e.getMessage()));
+            recordFailure(remoteId, document, e);
         } catch (ProblemException e) {
             boolean isRefusal = e.getProblem().hasType(ProblemType.REFUSED)
                     || e.getProblem().hasType(ProblemType.CONFIRMATION_REQUIRED);
@@ -152,45 +150,89 @@ final class EventPoller {
             // A refusal because a step changed the stored event first is tried again at the next poll.
             if (stored == null
                     || store.listObjects(OpenAdrObject.Type.TYPE_EVENT).contains(stored)) {
-                recordFailure(
-                        remoteId, new Failure(document, replica.getEpochMillis() + REFUSAL_RETRY_DELAY.toMillis()), e);
+                recordFailure(remoteId, document, e);
             }
         }
     }
 
     private void applyDocument(
-            String remoteId, JsonNode document, @Nullable OpenAdrObject stored, Map<String, JsonNode> programs) {
-        if (Documents.isCancellation(document)) {
-            OpenAdrObject base = stored == null ? createBase(remoteId) : stored;
-            if ((stored != null || base.getLink().getEventIdsCount() > 0)
-                    && !base.getLink().getIsCancelled()) {
+            String remoteId,
+            JsonNode document,
+            @Nullable OpenAdrObject stored,
+            Map<String, JsonNode> programs,
+            TargetedReader reader) {
+        OpenAdrObject base = stored == null ? createBase(remoteId) : stored;
+        boolean isCancellation = base.getDocument().isEmpty()
+                ? Documents.isCancellation(document)
+                : Documents.isCancellation(document, base);
+        if (isCancellation && (stored != null || base.getLink().getEventIdsCount() > 0)) {
+            if (!base.getLink().getIsCancelled()) {
                 dispatcher.cancelEvent(createCaller(), base, /* isDeleted= */ false);
             }
             return;
         }
-        Messages.checkObjectId("id", remoteId);
-        Event event = Documents.parseDocument(document, Event.class);
-        long modifiedMillis = Times.parseTime(
-                        "modificationDateTime",
-                        document.path("modificationDateTime").asText())
-                .toEpochMilli();
-        if (stored != null) {
-            checkInput(!stored.getLink().getIsCancelled(), "The event was cancelled, which is final");
-            if (stored.getDocument().equals(Documents.formatDocument(event))) {
-                return;
-            }
-            checkInput(
-                    modifiedMillis >= stored.getModifiedMillis(),
-                    "modificationDateTime is older than that of the applied revision");
+        if (isCancellation && !Documents.hasPositiveDuration(document)) {
+            return;
         }
-        JsonNode programDocument = programs.get(event.programId());
+        Messages.checkObjectId("id", remoteId);
+        checkInput(!base.getLink().getIsCancelled(), "The event was cancelled, which is final");
+        Event event = Documents.parseDocument(document, Event.class);
+        if (base.getDocument().equals(Documents.formatDocument(event))) {
+            checkOpenEndedBound(base.getLink(), event, programs);
+            return;
+        }
+        reader.checkTargetsComplete(event);
+        Program program = getProgram(event, programs);
+        long modifiedMillis = parseModificationTime(document, new StepPlanner(event, program, settings));
         checkInput(
-                programDocument != null,
-                "programID=" + event.programId() + " is none of program_names=" + programNames);
-        Program program = Documents.parseDocument(requireNonNull(programDocument), Program.class);
-        if (stored != null || dispatcher.hasRemainingStep(event, program, modifiedMillis)) {
-            dispatcher.reviseEvent(
-                    createCaller(), stored == null ? createBase(remoteId) : stored, event, program, modifiedMillis);
+                stored == null || modifiedMillis >= stored.getModifiedMillis(),
+                "modificationDateTime is older than that of the applied revision");
+        if (stored != null || isUnfinished(base) || dispatcher.hasRemainingStep(event, program, modifiedMillis)) {
+            // Either the event was cancelled before its first poll, or its PT0S is the schema's default.
+            checkInput(!isCancellation, Documents.NEW_EVENT_CANCEL_ERROR);
+            dispatcher.reviseEvent(createCaller(), base, event, program, modifiedMillis);
+        }
+    }
+
+    private Program getProgram(Event event, Map<String, JsonNode> programs) {
+        JsonNode document = programs.get(event.programId());
+        checkInput(document != null, "programID=" + event.programId() + " is none of program_names=" + programNames);
+        return Documents.parseDocument(requireNonNull(document), Program.class);
+    }
+
+    /** Refuses the remainder of an open-ended event whose dispatch has ended. */
+    private void checkOpenEndedBound(EventLink link, Event event, Map<String, JsonNode> programs) {
+        checkInput(
+                StepPlanner.findStep(link.getStepsList(), replica.getEpochMillis())
+                                .isPresent()
+                        || !new StepPlanner(event, getProgram(event, programs), settings)
+                                .isOpenEnded(link.getAnchorMillis()),
+                "The event has no end, but its dispatch ended after open_ended_duration=%s; an amendment restarts it"
+                        .formatted(settings.openEndedDuration()));
+    }
+
+    /** A time without a UTC offset can order revisions, but cannot stand for "now". */
+    private static long parseModificationTime(JsonNode document, StepPlanner planner) {
+        String time = document.path("modificationDateTime").asText();
+        boolean needsOffset = planner.hasPayload() && planner.isAnchored();
+        return Times.parseTime("modificationDateTime", Times.isLocalTime(time) && !needsOffset ? time + "Z" : time)
+                .toEpochMilli();
+    }
+
+    /** Records an invalid document in the audit log, under a key that makes a later leader's attempt a repetition. */
+    private void commitRefusal(String remoteId, JsonNode document, String reason) {
+        String key = RegionViews.deriveId("openadr-refusal-", serverName + "/" + reason + document);
+        try {
+            store.commitRequest(
+                    new Caller(createCaller().principal(), key),
+                    "refuse_event",
+                    ImmutableMap.of("remote_id", Ascii.truncate(remoteId, 128, "..."), "reason", reason),
+                    operation ->
+                            operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, reason)));
+        } catch (ProblemException e) {
+            if (!e.getProblem().hasType(ProblemType.REFUSED)) {
+                throw e;
+            }
         }
     }
 
@@ -212,8 +254,9 @@ final class EventPoller {
                         .anyMatch(event -> replica.getEpochMillis() < EventTable.getHardEndMillis(event)));
     }
 
-    private void recordFailure(String remoteId, Failure failure, RuntimeException cause) {
-        failuresByRemoteId.put(remoteId, failure);
+    private void recordFailure(String remoteId, JsonNode document, RuntimeException cause) {
+        failuresByRemoteId.put(
+                remoteId, new Failure(document, replica.getEpochMillis() + REFUSAL_RETRY_DELAY.toMillis()));
         LOG.warn(
                 "Cannot follow eventID={} of server={}: {}",
                 Ascii.truncate(remoteId, 128, "..."),

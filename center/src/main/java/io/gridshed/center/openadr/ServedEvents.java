@@ -55,9 +55,7 @@ final class ServedEvents {
 
     /** Returns also while delivery is pending, because a client that repeated the request would create a second event. */
     OpenAdrObject createEvent(Caller caller, JsonNode document) {
-        checkInput(
-                !Documents.isCancellation(document),
-                "A new event cannot start at 0001-01-01 with a duration of zero, which is a cancel");
+        checkInput(!Documents.isCancellation(document), Documents.NEW_EVENT_CANCEL_ERROR);
         Event event = Documents.parseDocument(document, Event.class);
         OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_EVENT, caller);
         dispatcher.reviseEvent(caller, base, event, getProgram(event), base.getCreatedMillis());
@@ -66,7 +64,9 @@ final class ServedEvents {
 
     /** Amends or cancels. An unchanged document makes no revision, so repeating a request checks on its delivery. */
     OpenAdrObject replaceEvent(String principal, String eventId, JsonNode document) {
-        if (Documents.isCancellation(document)) {
+        OpenAdrObject stored = store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                .orElseThrow(() -> createAbsenceProblem(eventId));
+        if (Documents.isCancellation(document, stored)) {
             return cancelEvent(principal, eventId, /* isDeleted= */ false);
         }
         Event event = Documents.parseDocument(document, Event.class);

@@ -32,6 +32,7 @@ final class StepPlanner {
 
     private static final double MAX_KILOWATTS = 1e9;
     private static final String UNITS = "KW";
+    private static final String ZERO_DURATION_ERROR = "Every interval has intervalPeriod.duration=PT0S";
 
     /** Infinity is written {@code P9999Y}. Anything longer than this means the same. */
     private static final long INFINITE_MILLIS = Duration.ofDays(36_500).toMillis();
@@ -50,7 +51,9 @@ final class StepPlanner {
         openEndedMillis = settings.openEndedDuration().toMillis();
         String payloadType = this.settings.payloadType();
         checkInput(
-                intervals.stream().anyMatch(interval -> findPayload(interval).isPresent()),
+                !hasPayload()
+                        || intervals.stream()
+                                .anyMatch(interval -> findPayload(interval).isPresent()),
                 "No interval has a payload of type=%s, which is the shed of programName='%s'"
                         .formatted(payloadType, program.programName()));
         String units = Stream.of(event.payloadDescriptors(), program.payloadDescriptors())
@@ -63,34 +66,54 @@ final class StepPlanner {
         checkInput(units.equals(UNITS), "units='%s' of payloadType=%s must be %s".formatted(units, payloadType, UNITS));
     }
 
-    /** Returns whether the first interval starts "now". */
+    /** Returns whether any interval has a payload. An amendment without one ends the event. */
+    boolean hasPayload() {
+        return intervals.stream().anyMatch(interval -> !interval.payloads().isEmpty());
+    }
+
+    /** Refuses the documents whose only meaning is to end an event. */
+    void checkFirstRevision(long anchorMillis) {
+        checkInput(hasPayload(), "No interval has a payload of type=" + settings.payloadType());
+        checkInput(!planIntervals(anchorMillis).isEmpty(), ZERO_DURATION_ERROR);
+    }
+
+    /** Returns whether the first interval starts "now". The event must have a payload. */
     boolean isAnchored() {
         return Times.isBeginningOfTime(getFirstStart());
+    }
+
+    /** Returns whether the event asks for a shed that never ends. */
+    boolean isOpenEnded(long anchorMillis) {
+        List<TargetStep> cycle = planIntervals(anchorMillis);
+        return !cycle.isEmpty()
+                && isInfinite(cycle, computeRequestedEndMillis(cycle))
+                && (isInfinite(cycle, cycle.getLast().getEndMillis())
+                        ? cycle.getLast().getWatts() > 0
+                        : cycle.stream().anyMatch(step -> step.getWatts() > 0));
     }
 
     /**
      * Returns the steps from the first that sheds to the last; none if every value is zero.
      *
      * @param anchorMillis the time for which "now" stands
+     * @param dispatchMillis the earliest time from which {@code open_ended_duration} counts
      */
-    List<TargetStep> planSteps(long anchorMillis) {
+    List<TargetStep> planSteps(long anchorMillis, long dispatchMillis) {
         List<TargetStep> cycle = planIntervals(anchorMillis);
-        if (cycle.isEmpty()) {
-            return cycle;
+        if (cycle.stream().allMatch(step -> step.getWatts() == 0)) {
+            return List.of();
         }
         long startMillis = cycle.getFirst().getStartMillis();
-        long cycleEndMillis = cycle.getLast().getEndMillis();
-        // PT0S is the schema's default for the event's own duration, so it means "absent".
-        String duration = event.duration();
-        long endMillis = duration == null || Times.isZeroDuration(duration)
-                ? cycleEndMillis
-                : Times.addDuration(startMillis, duration);
-        if (endMillis - startMillis > INFINITE_MILLIS) {
-            endMillis = startMillis + openEndedMillis;
+        long cycleMillis = cycle.getLast().getEndMillis() - startMillis;
+        long endMillis = Math.min(computeRequestedEndMillis(cycle), startMillis + INFINITE_MILLIS);
+        long skippedCycleCount = 0;
+        if (isOpenEnded(anchorMillis)) {
+            endMillis = computeBoundedEndMillis(cycle, dispatchMillis);
+            skippedCycleCount = Math.max(0, dispatchMillis - startMillis) / cycleMillis;
         }
         List<TargetStep> steps = new ArrayList<>();
         for (int index = 0; ; index++) {
-            long offsetMillis = index / cycle.size() * (cycleEndMillis - startMillis);
+            long offsetMillis = (skippedCycleCount + index / cycle.size()) * cycleMillis;
             TargetStep step = cycle.get(index % cycle.size());
             if (step.getStartMillis() + offsetMillis >= endMillis) {
                 return steps;
@@ -111,9 +134,41 @@ final class StepPlanner {
         return steps.stream().filter(step -> timeMillis < step.getEndMillis()).findFirst();
     }
 
-    /** Returns one step per value. Several values divide their interval evenly. */
+    private long computeRequestedEndMillis(List<TargetStep> cycle) {
+        return Times.findPositiveDuration(event.duration())
+                .map(duration -> Times.addDuration(cycle.getFirst().getStartMillis(), duration))
+                .orElse(cycle.getLast().getEndMillis());
+    }
+
+    /** Returns the end of an open-ended shed. A recurring one is refused, since a bound would drop its occurrences. */
+    private long computeBoundedEndMillis(List<TargetStep> cycle, long dispatchMillis) {
+        List<TargetStep> shedSteps =
+                cycle.stream().filter(step -> step.getWatts() > 0).toList();
+        long endMillis = Math.max(dispatchMillis, shedSteps.getFirst().getStartMillis()) + openEndedMillis;
+        TargetStep last = cycle.getLast();
+        if (isInfinite(cycle, last.getEndMillis())) {
+            return last.getStartMillis() < endMillis ? endMillis : last.getStartMillis() + openEndedMillis;
+        }
+        long shedMillis = shedSteps.stream()
+                .mapToLong(step -> step.getEndMillis() - step.getStartMillis())
+                .sum();
+        checkInput(
+                shedMillis == last.getEndMillis() - cycle.getFirst().getStartMillis(),
+                "duration=%s repeats a schedule with zeros or gaps indefinitely; send one event per occurrence"
+                        .formatted(event.duration()));
+        return endMillis;
+    }
+
+    private static boolean isInfinite(List<TargetStep> cycle, long endMillis) {
+        return endMillis - cycle.getFirst().getStartMillis() > INFINITE_MILLIS;
+    }
+
+    /** Returns one step per value, up to the first that never ends. Several values divide their interval evenly. */
     private List<TargetStep> planIntervals(long anchorMillis) {
         List<TargetStep> steps = new ArrayList<>();
+        if (!hasPayload()) {
+            return List.of();
+        }
         long previousEndMillis = isAnchored()
                 ? anchorMillis
                 : Times.parseTime("start", getFirstStart()).toEpochMilli();
@@ -127,12 +182,7 @@ final class StepPlanner {
             checkInput(
                     startMillis >= previousEndMillis,
                     "The interval with id=%d starts before the previous one ends".formatted(interval.id()));
-            String duration = period.duration() == null ? defaultPeriod.duration() : period.duration();
-            checkInput(
-                    duration != null,
-                    "Neither the event nor the interval with id=%d has an intervalPeriod.duration"
-                            .formatted(interval.id()));
-            previousEndMillis = Times.addDuration(startMillis, requireNonNull(duration));
+            previousEndMillis = Times.addDuration(startMillis, getDuration(interval, period));
             List<JsonNode> values = findPayload(interval).map(ValuesMap::values).orElse(List.of(IntNode.valueOf(0)));
             checkInput(!values.isEmpty(), "The interval with id=%d has no values".formatted(interval.id()));
             checkStepCount(steps.size() + values.size());
@@ -145,7 +195,23 @@ final class StepPlanner {
             }
         }
         steps.removeIf(step -> step.getStartMillis() == step.getEndMillis());
-        return steps;
+        if (steps.isEmpty()) {
+            checkInput(Times.findPositiveDuration(event.duration()).isEmpty(), ZERO_DURATION_ERROR);
+        }
+        return steps.stream()
+                .filter(step -> !isInfinite(steps, step.getStartMillis()))
+                .toList();
+    }
+
+    /** An interval inherits the duration of the event's period and, if it is the only one, that of the event. */
+    private String getDuration(Interval interval, IntervalPeriod period) {
+        Optional<String> duration = Times.findPositiveDuration(
+                period.duration(), defaultPeriod.duration(), intervals.size() == 1 ? event.duration() : null);
+        checkInput(
+                duration.isPresent() || period.duration() != null || defaultPeriod.duration() != null,
+                "Neither the event nor the interval with id=%d has an intervalPeriod.duration"
+                        .formatted(interval.id()));
+        return duration.orElse(Times.ZERO_DURATION);
     }
 
     private String getFirstStart() {

@@ -9,8 +9,11 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** OpenADR's notation for times and durations. */
@@ -27,6 +30,8 @@ final class Times {
     private static final Pattern DURATION = Pattern.compile("P(?=\\d|T\\d)"
             + "(?<date>(\\d{1,5}Y)?(\\d{1,6}M)?(\\d{1,7}[DW])?)"
             + "(?<time>T(?=\\d)(\\d{1,9}H)?(\\d{1,10}M)?(\\d{1,12}(\\.\\d{1,9})?S)?)?");
+
+    private static final Pattern LOCAL_TIME = Pattern.compile("[\\d-]{10}[T ][\\d:.]+");
 
     private Times() {}
 
@@ -47,9 +52,23 @@ final class Times {
                 : parseTime(field, time).toString();
     }
 
+    /** Returns whether {@code time} has the form of a date and a time of day without a UTC offset. */
+    static boolean isLocalTime(String time) {
+        return LOCAL_TIME.matcher(time).matches();
+    }
+
+    /** Returns the first duration that is neither absent nor {@code PT0S}, which is the schema's default for each. */
+    static Optional<String> findPositiveDuration(@Nullable String... durations) {
+        return Arrays.stream(durations)
+                .flatMap(Stream::ofNullable)
+                .filter(duration -> !isZeroDuration(duration))
+                .findFirst();
+    }
+
+    /** Accepts a space between the date and the time, as RFC 3339 allows. */
     static Instant parseTime(String field, String time) {
         try {
-            Instant instant = OffsetDateTime.parse(time).toInstant();
+            Instant instant = OffsetDateTime.parse(time.replace(' ', 'T')).toInstant();
             int year = instant.atOffset(ZoneOffset.UTC).getYear();
             Checks.checkInput(year >= 1 && year <= 9999, field + "=" + time + " must be in the years 1 to 9999");
             return instant;

@@ -33,13 +33,25 @@ import org.jspecify.annotations.Nullable;
 final class VtnClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_RESPONSE_BYTES = 32 << 20;
-    private static final int MAX_PAGE_COUNT = 200;
+    private static final int MAX_OBJECT_COUNT = 10_000;
     private static final Set<Integer> REJECTION_STATUS_CODES = Set.of(400, 404, 409, 422);
 
     private final ServerSettings settings;
     private final Path secretFile;
     private final HttpClient http;
     private @Nullable String accessToken;
+
+    /** The server answered with a status other than 2xx. */
+    static final class StatusException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final int statusCode;
+
+        private StatusException(HttpResponse<String> response) {
+            super(describeResponse(response));
+            statusCode = response.statusCode();
+        }
+    }
 
     VtnClient(ServerSettings settings, Path secretsDirectory) {
         this.settings = settings;
@@ -52,23 +64,32 @@ final class VtnClient implements AutoCloseable {
         http = builder.build();
     }
 
-    /** Returns every page of a list by identifier. An object can be missing if the list changes between two pages. */
+    /**
+     * Returns every page of a list by identifier. An object can be missing if the list changes between two pages. A
+     * server's pages may be shorter than {@code limit}, so only a page without a new object ends the list.
+     */
     Map<String, JsonNode> listObjects(String path, Multimap<String, String> filters) throws IOException {
         Map<String, JsonNode> objects = new LinkedHashMap<>();
-        for (int pageIndex = 0; pageIndex < MAX_PAGE_COUNT; pageIndex++) {
+        int skipCount = 0;
+        while (skipCount <= MAX_OBJECT_COUNT) {
             Multimap<String, String> query = LinkedHashMultimap.create(filters);
-            query.put("skip", Integer.toString(pageIndex * Documents.PAGE_SIZE));
+            query.put("skip", Integer.toString(skipCount));
             query.put("limit", Integer.toString(Documents.PAGE_SIZE));
             JsonNode page = parseResponse(sendAuthorized(createRequest(path + "?" + Forms.formatForm(query))));
             if (!page.isArray()) {
                 throw new IOException("GET " + path + " returned no JSON array");
             }
+            int previousCount = objects.size();
             page.forEach(object -> objects.put(object.path("id").asText(), object));
-            if (page.size() < Documents.PAGE_SIZE) {
+            if (objects.size() == previousCount) {
+                if (page.size() >= Documents.PAGE_SIZE) {
+                    throw new IOException("GET %s repeated a full page at skip=%d".formatted(path, skipCount));
+                }
                 return objects;
             }
+            skipCount += page.size();
         }
-        throw new IOException("GET %s has more than %d pages".formatted(path, MAX_PAGE_COUNT));
+        throw new IOException("GET %s lists more than %d objects".formatted(path, MAX_OBJECT_COUNT));
     }
 
     /** Returns nothing only if the server answers 404. */
@@ -95,8 +116,11 @@ final class VtnClient implements AutoCloseable {
     }
 
     private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(
-                URI.create(CharMatcher.is('/').trimTrailingFrom(settings.url().toString()) + path));
+        return HttpRequest.newBuilder(createUrl(path));
+    }
+
+    private URI createUrl(String path) {
+        return URI.create(CharMatcher.is('/').trimTrailingFrom(settings.url().toString()) + path);
     }
 
     /** Keeps an access token until the server refuses it. */
@@ -115,9 +139,10 @@ final class VtnClient implements AutoCloseable {
     private String fetchAccessToken() throws IOException {
         URI tokenUrl = settings.tokenUrl();
         if (tokenUrl == null) {
-            tokenUrl = URI.create(parseResponse(sendRequest(createRequest("/auth/server")))
-                    .path("tokenURL")
-                    .asText());
+            tokenUrl = createUrl("/")
+                    .resolve(parseResponse(sendRequest(createRequest("/auth/server")))
+                            .path("tokenURL")
+                            .asText());
             ServerSettings.checkHttpsUrl("tokenURL", tokenUrl);
         }
         Multimap<String, String> form = LinkedHashMultimap.create();
@@ -157,7 +182,7 @@ final class VtnClient implements AutoCloseable {
 
     private static JsonNode parseResponse(HttpResponse<String> response) throws IOException {
         if (response.statusCode() / 100 != 2) {
-            throw new IOException(describeResponse(response));
+            throw new StatusException(response);
         }
         return Documents.MAPPER.readTree(response.body());
     }

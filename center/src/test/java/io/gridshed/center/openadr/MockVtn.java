@@ -2,6 +2,7 @@ package io.gridshed.center.openadr;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -32,6 +33,16 @@ final class MockVtn implements Closeable {
 
     volatile String accessToken = "first";
 
+    volatile int pageSize = 50;
+
+    /** The status of a list of VENs or resources. */
+    volatile int grantStatus = 200;
+
+    /** The targets of the client's one resource. */
+    final List<String> grantedTargets = new CopyOnWriteArrayList<>();
+
+    volatile String tokenUrl;
+
     private final HttpsServer server;
 
     MockVtn(ClusterSecrets secrets) throws IOException {
@@ -39,6 +50,7 @@ final class MockVtn implements Closeable {
         server.setHttpsConfigurator(new HttpsConfigurator(KeyFiles.createServerContext(
                 secrets.getNodeCertificateFile("center-1"), secrets.getNodeKeyFile("center-1"))));
         server.createContext("/", this::handleExchange);
+        tokenUrl = getBaseUrl() + "/auth/token";
         server.start();
     }
 
@@ -67,24 +79,20 @@ final class MockVtn implements Closeable {
             }
             boolean isFailing = operation.startsWith(failingPrefix);
             Object body = createBody(operation, exchange);
-            exchange.sendResponseHeaders(isFailing ? 500 : body == null ? 404 : 200, 0);
+            int successStatus = operation.matches("GET /(vens|resources)") ? grantStatus : 200;
+            exchange.sendResponseHeaders(isFailing ? 500 : body == null ? 404 : successStatus, 0);
             exchange.getResponseBody().write(Documents.MAPPER.writeValueAsBytes(body));
         }
     }
 
     private Object createBody(String operation, HttpExchange exchange) throws IOException {
         return switch (operation) {
-            case "GET /auth/server" -> Map.of("tokenURL", getBaseUrl() + "/auth/token");
+            case "GET /auth/server" -> Map.of("tokenURL", tokenUrl);
             case "POST /auth/token" -> Map.of("access_token", accessToken, "token_type", "Bearer");
             case "GET /programs" -> List.of(Map.of("id", "p1", "programName", "emergency"));
-            case "GET /events" ->
-                events.values().stream()
-                        .filter(event -> !unlistedIds.contains(event.get("id").asText()))
-                        .skip(Long.parseLong(
-                                Forms.parseForm(exchange.getRequestURI().getRawQuery())
-                                        .get("skip")))
-                        .limit(50)
-                        .toList();
+            case "GET /vens" -> List.of(Map.of("id", "v1", "targets", List.of("utility")));
+            case "GET /resources" -> List.of(Map.of("id", "r1", "targets", grantedTargets));
+            case "GET /events" -> listEvents(exchange.getRequestURI().getQuery());
             case "GET /reports" -> reports;
             case "POST /reports" -> {
                 reports.add(Documents.MAPPER
@@ -92,7 +100,39 @@ final class MockVtn implements Closeable {
                         .put("id", "r" + reports.size()));
                 yield reports.getLast();
             }
-            default -> events.get(operation.substring("GET /events/".length()));
+            default -> {
+                JsonNode event = events.get(operation.substring("GET /events/".length()));
+                yield event == null ? null : hideTargets(event, List.of());
+            }
         };
+    }
+
+    private List<JsonNode> listEvents(String query) {
+        List<String> requestedTargets = getValues(query, "targets");
+        return events.values().stream()
+                .filter(event -> !unlistedIds.contains(event.get("id").asText()))
+                .filter(event -> event.path("targets").isEmpty() == requestedTargets.isEmpty())
+                .map(event -> hideTargets(event, requestedTargets))
+                .filter(event -> requestedTargets.isEmpty() || event.has("targets"))
+                .skip(Long.parseLong(getValues(query, "skip").getFirst()))
+                .limit(pageSize)
+                .toList();
+    }
+
+    private static JsonNode hideTargets(JsonNode event, List<String> requestedTargets) {
+        ObjectNode result = event.<ObjectNode>deepCopy().without("targets");
+        event.path("targets")
+                .valueStream()
+                .filter(target -> requestedTargets.contains(target.asText()))
+                .forEach(target -> result.withArrayProperty("targets").add(target));
+        return result;
+    }
+
+    private static List<String> getValues(String query, String name) {
+        return Splitter.on('&')
+                .splitToStream(query)
+                .filter(parameter -> parameter.startsWith(name + "="))
+                .map(parameter -> parameter.substring(name.length() + 1))
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import static io.gridshed.center.openadr.TestCenter.createEventDocument;
 import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.http.PageRequest;
@@ -13,10 +14,13 @@ import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.api.operator.RegionViews;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultStage;
+import io.gridshed.protocol.message.DeviceType;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,13 +117,9 @@ class PollingTest {
         center.awaitEvent(EVENT_ID, _ -> true);
         center.awaitRun("poll", "success");
 
-        assertThat(listActions(center)).containsExactly("openadr_create_event");
-        assertThat(center.context
-                        .metrics()
-                        .get("gridshed.openadr.refused.events")
-                        .gauge()
-                        .value())
-                .isEqualTo(2);
+        assertThat(listActions(center))
+                .containsExactly("openadr_refuse_event", "openadr_refuse_event", "openadr_create_event");
+        assertThat(getRefusedCount(center)).isEqualTo(2);
     }
 
     @Test
@@ -135,7 +135,9 @@ class PollingTest {
         server.putEvent("e1", START.plusSeconds(1), createEventDocument("p1", START, 800));
         center.awaitRun("poll", "success");
 
-        assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_cancel_event");
+        assertThat(listActions(center))
+                .containsExactly(
+                        "openadr_create_event", "openadr_refuse_event", "openadr_cancel_event", "openadr_refuse_event");
     }
 
     @Test
@@ -157,9 +159,97 @@ class PollingTest {
                 .containsExactly("e1 " + EVENT_ID + "-v1", "e1 " + EVENT_ID + "-v2");
     }
 
+    @Test
+    void keepsTheScopeOfAnEventWhoseTargetsTheServerHides() throws IOException {
+        server.grantedTargets.add("device_type:battery");
+        IntStream.range(0, 30).forEach(number -> server.grantedTargets.add("feeder:f" + number));
+        server.putEvent("e1", START, createTargetedDocument("utility", "device_type:battery"));
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        assertThat(center.awaitEvent(EVENT_ID, _ -> true).getScope().getDeviceTypesList())
+                .containsExactly(DeviceType.BATTERY.ordinal());
+        server.unlistedIds.add("e1");
+        center.awaitRun("poll", "success");
+        assertThat(listActions(center)).containsExactly("openadr_create_event");
+    }
+
+    @Test
+    void refusesOnlyTargetedEventsWhileTheGrantsAreForbidden() throws IOException {
+        server.grantStatus = 403;
+        server.putEvent("e0", START, createTargetedDocument("utility", "device_type:battery"));
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        center.awaitRun("poll", "success");
+
+        center.awaitEvent(EVENT_ID, _ -> true);
+        assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_refuse_event");
+    }
+
+    @Test
+    void followsAServerWithShortPagesARelativeTokenUrlAndSpacesInTimes() throws IOException {
+        server.pageSize = 2;
+        server.tokenUrl = "/auth/token";
+        IntStream.range(0, 3).forEach(number -> server.putEvent("a" + number, START, createCancelDocument("p1")));
+        ObjectNode event = createEventDocument("p1", START, 500).put("id", "e1");
+        server.events.put("e1", event.deepCopy().put("modificationDateTime", "2030-07-01 11:00:00+00:00"));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        event.putArray("intervals");
+        server.events.put("e1", event.put("modificationDateTime", "2030-07-01 12:00:00"));
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @Test
+    void dispatchesAnOldOpenEndedEventAndReportsItsBound() throws IOException {
+        Instant start = START.minusSeconds(9 * 3600);
+        server.putEvent("e1", start, createEventDocument("p1", start, 500).put("duration", "P9999Y"));
+        TestCenter center = startCenter(server.getBaseUrl());
+        assertThat(center.awaitEvent(EVENT_ID, _ -> true).getEndMillis())
+                .isEqualTo(START.plusSeconds(8 * 3600).toEpochMilli());
+
+        center.advanceMinutes(8 * 60);
+        waitUntil().until(() -> getRefusedCount(center) == 1);
+        center.failOver();
+        center.awaitRun("poll", "success");
+
+        assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_refuse_event");
+    }
+
+    @Test
+    void dispatchesTheDefaultDurationBehindEventsThatItRefuses() throws IOException {
+        ObjectNode ambiguous = createEventDocument("p1", "0001-01-01", 500);
+        ambiguous.withObject("/intervalPeriod").put("duration", "PT0S");
+        ambiguous.withObject("/intervals/0/intervalPeriod").put("duration", "PT1H");
+        server.putEvent("a1", START, ambiguous);
+        server.putEvent("a2", START, createEventDocument("p1", START, 500).put("eventName", "a\ud83d"));
+        server.putEvent(
+                "e1", START, createEventDocument("p1", "0001-01-01", 500).put("duration", "PT0S"));
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        waitUntil().until(() -> getRefusedCount(center) == 2);
+    }
+
+    private static ObjectNode createTargetedDocument(String... targets) {
+        return createEventDocument("p1", START, 500).set("targets", Documents.MAPPER.valueToTree(targets));
+    }
+
+    private static double getRefusedCount(TestCenter center) {
+        return center.context
+                .metrics()
+                .get("gridshed.openadr.refused.events")
+                .gauge()
+                .value();
+    }
+
     private TestCenter startCenter(String url) throws IOException {
         ClusterSecrets secrets = upstream.context.secrets();
         return closer.register(new TestCenter(directory.resolve("center"), """
+                targets: [utility]
                 servers:
                   iso:
                     url: %s

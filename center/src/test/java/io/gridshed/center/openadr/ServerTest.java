@@ -144,6 +144,56 @@ class ServerTest {
     }
 
     @Test
+    void createsAndAmendsAnImmediateEventWithTheDefaultDuration() {
+        String eventId = center.sendRequest(
+                        "POST",
+                        "/events",
+                        createEventDocument(programId, NOW, 500).put("duration", "PT0S"))
+                .getId();
+
+        replaceEvent(eventId, createEventDocument(programId, NOW, 300).put("duration", "PT0S"));
+
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 300_000 && !spec.getIsCancelled());
+    }
+
+    @Test
+    void acknowledgesNoPossibleCancelAsAnAmendment() {
+        String scheduledId = createEvent(START.plusSeconds(3600), 500);
+        String immediateId = createEvent(NOW, 500);
+        JsonNode minimal = createEventDocument(programId, NOW, 500).put("duration", "PT0S");
+
+        assertThat(replaceEvent(immediateId, minimal).status()).isEqualTo(400);
+        assertThat(replaceEvent(scheduledId, minimal).status()).isEqualTo(200);
+
+        assertThat(center.region.events.get(scheduledId).getIsCancelled()).isTrue();
+        assertThat(center.region.events).doesNotContainKey(scheduledId + "-2");
+    }
+
+    @Test
+    void countsTheOpenEndedBoundFromTheFirstRevisionThatSheds() {
+        String eventId = createEvent(START, 0);
+        center.advanceMinutes(9 * 60);
+
+        for (int kilowatts : new int[] {500, 300}) {
+            replaceEvent(
+                    eventId, createEventDocument(programId, START, kilowatts).put("duration", "P9999Y"));
+
+            EventSpec spec = center.awaitEvent(eventId, event -> event.getTargetWatts() == kilowatts * 1000L);
+            assertThat(spec.getEndMillis())
+                    .isEqualTo(START.plusSeconds(17 * 3600).toEpochMilli());
+            center.advanceMinutes(60);
+        }
+    }
+
+    @Test
+    void refusesAnUnpairedSurrogate() {
+        Response response = center.sendRequest("POST", "/programs", "{\"programName\": \"a\\ud83d\"}");
+
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.body().get("detail").asText()).contains("surrogate");
+    }
+
+    @Test
     void guardsLaterStepsAndStoresNothingThatItRefuses() {
         String eventId = createEvent(NOW, 500);
         JsonNode stored = center.sendGet("/events").body();

@@ -71,6 +71,26 @@ class StepPlannerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"-1200, 0, 5, -600-480:5", "0, 0, 5, 600-1080:5", "0, 5, 0, 0-600:5", "0, 5, 7, 0-600:5 600-1080:7"})
+    void boundsOnlyTheOpenEndedShed(long startMinute, int firstKilowatts, int lastKilowatts, String expectedSteps) {
+        ObjectNode event = createEventDocument("p", START.plusSeconds(startMinute * 60), firstKilowatts, lastKilowatts);
+        event.withObject("/intervalPeriod").put("duration", "PT10H");
+        event.withObject("/intervals/1/intervalPeriod").put("duration", "P9999Y");
+
+        assertThat(String.join(" ", planSteps(event))).isEqualTo(expectedSteps);
+    }
+
+    @Test
+    void inheritsADurationThatIsWrittenAsTheDefault() {
+        ObjectNode event = createEventDocument("p", START, 5);
+        event.withObject("/intervals/0/intervalPeriod").put("duration", "PT0S");
+        assertThat(planSteps(event)).containsExactly("0-10:5");
+
+        event.put("duration", "PT1H").withObject("/intervalPeriod").put("duration", "PT0S");
+        assertThat(planSteps(event)).containsExactly("0-60:5");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"intervalPeriod": {"start": "2030-07-01T12:00:00"}} | must be an RFC 3339 time
             {"intervalPeriod": {"duration": "-PT1H"}} | duration='-PT1H'
@@ -84,6 +104,8 @@ class StepPlannerTest {
             {"intervals": [{"id": 1, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [1e999]}]}]} | finite number
             {"intervals": [{"payloads": []}]} | intervals[1]: id and payloads are required
             {"intervals": [null]} | intervals[1]
+            {"intervalPeriod": {"duration": "PT0S"}} | Every interval has intervalPeriod.duration=PT0S
+            {"duration": "P9999Y", "intervals": [{"id": 1, "payloads": []}]} | send one event per occurrence
             {"intervals": null} | No interval has a payload
             """)
     void namesTheDefect(String patch, String expectedMessage) throws IOException {
@@ -114,13 +136,14 @@ class StepPlannerTest {
     /** Returns each step as {@code START_MINUTE-END_MINUTE:KILOWATTS}. */
     private static List<String> planSteps(JsonNode document) {
         long originMillis = START.toEpochMilli();
-        return new StepPlanner(Documents.parseDocument(document, Event.class), PROGRAM, OpenAdrSettings.DEFAULT)
-                .planSteps(originMillis).stream()
-                        .map(step -> "%d-%d:%d"
-                                .formatted(
-                                        (step.getStartMillis() - originMillis) / 60_000,
-                                        (step.getEndMillis() - originMillis) / 60_000,
-                                        step.getWatts() / 1000))
-                        .toList();
+        var planner = new StepPlanner(Documents.parseDocument(document, Event.class), PROGRAM, OpenAdrSettings.DEFAULT);
+        planner.checkFirstRevision(originMillis);
+        return planner.planSteps(originMillis, originMillis).stream()
+                .map(step -> "%d-%d:%d"
+                        .formatted(
+                                (step.getStartMillis() - originMillis) / 60_000,
+                                (step.getEndMillis() - originMillis) / 60_000,
+                                step.getWatts() / 1000))
+                .toList();
     }
 }
