@@ -227,6 +227,7 @@ final class EventDispatcher {
             }
             unfinished.ifPresent(
                     record -> operation.getOpenadrChangeBuilder().addCancelledEventIds(record.getEventId()));
+            operation.getCreateEventBuilder().getEventBuilder().addAllReplacedEventIds(link.getEventIdsList());
             CreateEvent creation = operation.getCreateEvent();
             link.addEventIds(creation.getEvent().getEventId())
                     .setActiveEventId(creation.getEvent().getEventId());

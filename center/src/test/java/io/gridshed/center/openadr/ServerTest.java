@@ -134,6 +134,19 @@ class ServerTest {
     }
 
     @Test
+    void appliesACancelOfTheReplacedEventToItsReplacement() {
+        String eventId = createEvent(NOW, 500);
+        replaceEvent(eventId, createEventDocument(programId, NOW, 500).put("priority", 5));
+        assertThat(center.awaitEvent(eventId + "-2", spec -> !spec.getIsCancelled())
+                        .getReplacedEventIdsList())
+                .containsExactly(eventId);
+
+        center.services.events().cancelEvent(new Caller("admin", "cancel"), eventId, CancelRequest.IMMEDIATE);
+
+        center.awaitEvent(eventId + "-2", EventSpec::getIsCancelled);
+    }
+
+    @Test
     void restoresGraduallyWhenAnAmendmentEndsTheEvent() {
         String eventId = createEvent(START, 500, 500);
         center.advanceMinutes(15);

@@ -305,6 +305,8 @@ final class CenterRecovery {
         }
         event.setRevision(newest.getRevision())
                 .setScope(newest.getScope())
+                .clearReplacedEventIds()
+                .addAllReplacedEventIds(newest.getReplacedEventIdsList())
                 .setStartMillis(newest.getStartMillis())
                 .setEndMillis(newest.getEndMillis())
                 .setRestoreWindowMillis(newest.getRestoreWindowMillis())

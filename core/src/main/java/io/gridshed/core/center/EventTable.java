@@ -102,6 +102,7 @@ public final class EventTable {
                 .setRestoreWindowMillis(event.getRestoreWindowMillis())
                 .setRampInMillis(event.getRampInMillis())
                 .setPriority(event.getPriority())
+                .addAllReplacedEventIds(event.getReplacedEventIdsList())
                 .setIsCancelled(event.getIsCancelled())
                 .setCancelRampMillis(event.getCancelRampMillis())
                 .build();
@@ -150,6 +151,16 @@ public final class EventTable {
                 .forEach((region, watts) -> event.putShares(
                         region,
                         Share.newBuilder().setWatts(watts).setRevision(1).build()));
+        // The shares are removed after the split, so that no region takes over the part of one that cancelled.
+        draft.getReplacedEventIdsList().stream()
+                .flatMap(replacedId -> findEvent(replacedId).stream())
+                .flatMap(replaced ->
+                        Maps.filterValues(replaced.getSharesMap(), Share::getIsCancelledLocally).keySet().stream())
+                .forEach(event::removeShares);
+        if (event.getSharesCount() == 0) {
+            return Decisions.refuseAsConflict("regions=%s have cancelled the event that event_id=%s replaces"
+                    .formatted(capacities.keySet(), draft.getEventId()));
+        }
         return Decision.newBuilder()
                 .addEvents(putEvent(event.build()))
                 .addAllRefusedRegions(unreachable)
@@ -201,6 +212,13 @@ public final class EventTable {
             selected = findEvent(request.getEventId()).stream().toList();
             if (selected.isEmpty()) {
                 return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
+            }
+            if (selected.getFirst().getIsCancelled()) {
+                // The operator may not know yet that the event was replaced.
+                selected = events.values().stream()
+                        .filter(event -> event.getEventId().equals(request.getEventId())
+                                || event.getReplacedEventIdsList().contains(request.getEventId()))
+                        .toList();
             }
         }
         Decision.Builder decision = Decision.newBuilder();

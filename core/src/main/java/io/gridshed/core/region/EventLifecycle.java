@@ -27,6 +27,9 @@ final class EventLifecycle {
         TrackedEvent tracked = data.events.findEvent(spec.getEventId()).orElse(null);
         if (spec.getIsCancelled()) {
             cancelEvent(spec, false);
+        } else if (tracked == null && spec.getReplacedEventIdsList().stream().anyMatch(data.auditLog::hasCancel)) {
+            // The center created this replacement before it learned of the regional cancel.
+            cancelEvent(spec.toBuilder().setIsCancelled(true).build(), true);
         } else if (tracked == null) {
             data.events.putEvent(TrackedEvent.createEvent(
                     createRunningRevision(spec),

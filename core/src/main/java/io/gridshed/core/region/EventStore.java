@@ -7,9 +7,11 @@ import com.google.common.collect.ImmutableMap;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,6 +36,26 @@ final class EventStore {
 
     Optional<TrackedEvent> findEvent(String eventId) {
         return Optional.ofNullable(events.get(eventId));
+    }
+
+    /** Returns {@code eventId} and the identifiers of the events that it replaces. */
+    List<String> listWithReplacedIds(String eventId) {
+        return Stream.concat(
+                        Stream.of(eventId),
+                        findEvent(eventId).stream()
+                                .flatMap(tracked -> tracked.event().getSpec().getReplacedEventIdsList().stream()))
+                .toList();
+    }
+
+    /** Returns {@code eventId} and the identifiers of the unfinished events that replace it. */
+    List<String> listWithReplacementIds(String eventId) {
+        return Stream.concat(
+                        Stream.of(eventId),
+                        getUnfinishedEvents().stream()
+                                .map(tracked -> tracked.event().getSpec())
+                                .filter(spec -> spec.getReplacedEventIdsList().contains(eventId))
+                                .map(EventSpec::getEventId))
+                .toList();
     }
 
     ImmutableList<RegionEvent> getEvents() {

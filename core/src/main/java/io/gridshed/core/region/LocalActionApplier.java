@@ -56,7 +56,8 @@ final class LocalActionApplier {
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */
     private LocalCancel cancelEvents(LocalCancel cancel) {
-        Set<String> eventIds = new LinkedHashSet<>(cancel.getEventIdsList());
+        Set<String> eventIds = new LinkedHashSet<>();
+        cancel.getEventIdsList().forEach(eventId -> eventIds.addAll(data.events.listWithReplacementIds(eventId)));
         if (cancel.getIsForAllEvents()) {
             data.events
                     .getUnfinishedEvents()

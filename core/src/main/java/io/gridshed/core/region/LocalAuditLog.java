@@ -11,6 +11,7 @@ import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -19,6 +20,12 @@ import java.util.stream.Stream;
 final class LocalAuditLog {
     private final NavigableMap<Long, LocalAuditRecord> records = new ConcurrentSkipListMap<>();
     private final Map<String, LocalAuditRecord> recordsByRequestId = new ConcurrentHashMap<>();
+    private final Set<String> cancelledEventIds = ConcurrentHashMap.newKeySet();
+
+    /** Returns whether a recorded cancel names {@code eventId}, also one that came after the event's end. */
+    boolean hasCancel(String eventId) {
+        return cancelledEventIds.contains(eventId);
+    }
 
     long getLastSequence() {
         return records.isEmpty() ? 0 : records.lastKey();
@@ -52,6 +59,7 @@ final class LocalAuditLog {
     void storeRecord(LocalAuditRecord record) {
         records.put(record.getSequence(), record);
         recordsByRequestId.put(record.getAction().getRequestId(), record);
+        cancelledEventIds.addAll(record.getAction().getCancel().getEventIdsList());
     }
 
     Stream<SnapshotPart> captureParts() {

@@ -28,7 +28,7 @@ final class RegionData {
     final ShadowStore shadows = new ShadowStore();
     final EventStore events = new EventStore(devices, shadows);
     final ProgramStore programs = new ProgramStore(devices);
-    final RestrictionStore restrictions = new RestrictionStore();
+    final RestrictionStore restrictions = new RestrictionStore(events);
     final LocalAuditLog auditLog = new LocalAuditLog();
     final FragmentAssembler fragments = new FragmentAssembler();
     final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();

@@ -68,9 +68,9 @@ final class RestrictionApplier {
         if (restriction.getEventId().isEmpty()) {
             data.events.releaseFromAllEvents(devices, cause, context);
         } else {
-            data.events
-                    .findEvent(restriction.getEventId())
-                    .ifPresent(tracked ->
+            data.events.listWithReplacementIds(restriction.getEventId()).stream()
+                    .flatMap(eventId -> data.events.findEvent(eventId).stream())
+                    .forEach(tracked ->
                             data.events.putEvent(data.events.releaseDevices(tracked, devices, cause, context)));
         }
     }

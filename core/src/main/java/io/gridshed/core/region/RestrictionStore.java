@@ -42,18 +42,24 @@ final class RestrictionStore {
     private final Map<String, ActiveRestriction> restrictions = new ConcurrentSkipListMap<>();
     private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
     private final Set<String> removedIds = new LinkedHashSet<>();
+    private final EventStore events;
     private volatile long earliestEndMillis = Long.MAX_VALUE;
+
+    RestrictionStore(EventStore events) {
+        this.events = events;
+    }
 
     RoaringBitmap getExemptDevices() {
         return devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_EXEMPTION, ""), NO_DEVICES);
     }
 
-    /** Returns a new bitmap of the devices with an operator's opt-out that is standing or names {@code eventId}. */
+    /** Returns a new bitmap of the devices whose opt-out is standing, or names {@code eventId} or an event that it replaces. */
     RoaringBitmap findOptedOutDevices(String eventId) {
-        return RoaringBitmap.or(
-                devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, ""), NO_DEVICES),
-                devicesByEffect.getOrDefault(
-                        new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, eventId), NO_DEVICES));
+        var devices = new RoaringBitmap();
+        Stream.concat(Stream.of(""), events.listWithReplacedIds(eventId).stream())
+                .map(id -> new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, id))
+                .forEach(effect -> devices.or(devicesByEffect.getOrDefault(effect, NO_DEVICES)));
+        return devices;
     }
 
     /** Returns the restrictions in the order of their identifiers. */
