@@ -27,5 +27,7 @@ public enum DeviceField {
     REFRESH_SECONDS,
     /** This and the next hold the magnitude of a bound of the {@link MeterRange}, or 0 for its default. */
     METER_EXPORT_LIMIT_WATTS,
-    METER_IMPORT_LIMIT_WATTS
+    METER_IMPORT_LIMIT_WATTS,
+    /** What {@link #LAST_RELEASE_SECONDS} returns to if the usage of a scheduled event is waived. */
+    PREVIOUS_RELEASE_SECONDS
 }

@@ -7,6 +7,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param eligible not assigned to the event, and acceptable to the state machine
  * @param usedByOthers used by a concurrent event, and so no controls
+ * @param waived selected by the event, but released before they began
  * @param heldOut kept as controls of this or another event
  * @param reserve the part of {@code heldOut} that the event may take to avoid a shortfall; empty unless it is an emergency
  * @param isProvisional whether many devices have yet to report to a restarted node
@@ -14,11 +15,12 @@ import org.roaringbitmap.RoaringBitmap;
 record Availability(
         RoaringBitmap eligible,
         RoaringBitmap usedByOthers,
+        RoaringBitmap waived,
         RoaringBitmap heldOut,
         RoaringBitmap reserve,
         boolean isProvisional) {
     /** Returns the availability that results if no further device reports. */
     Availability toFinal() {
-        return new Availability(eligible, usedByOthers, heldOut, reserve, false);
+        return new Availability(eligible, usedByOthers, waived, heldOut, reserve, false);
     }
 }

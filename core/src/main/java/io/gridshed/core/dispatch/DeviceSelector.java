@@ -154,7 +154,7 @@ final class DeviceSelector {
         return hasGrown || elapsedMillis >= surveyNumber * LATE_SURVEY_BACKOFF_MILLIS;
     }
 
-    private static Availability createAvailability(
+    private Availability createAvailability(
             EventSpec spec,
             Strata strata,
             Holdout ownHoldout,
@@ -172,7 +172,13 @@ final class DeviceSelector {
         RoaringBitmap reserve = EventPriorities.isEmergency(spec)
                 ? RoaringBitmap.andNot(heldOut, holdout.emergencyDevices())
                 : new RoaringBitmap();
-        return new Availability(eligible, overlap.usedByOthers(), heldOut, reserve, isProvisional);
+        return new Availability(
+                eligible,
+                overlap.usedByOthers(),
+                state.getUsage(spec.getEventId()).waivedDevices(),
+                heldOut,
+                reserve,
+                isProvisional);
     }
 
     private CandidateSurvey recordSurvey(CandidateSurvey survey) {

@@ -89,6 +89,10 @@ final class EventIndex {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             change.addedDevices().forEach((int deviceIndex) -> {
                 lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount;
+                if (change.notBeforeMillis() > change.timeMillis()) {
+                    // The event has yet to begin, so an earlier selection was withdrawn by an amend.
+                    startCounts[getSlot(deviceIndex)] = 0;
+                }
                 if (startCounts[getSlot(deviceIndex)]++ == 0) {
                     long limitMillis = limitMillisByProgram.computeIfAbsent(
                             state.getRegistry().getProgram(deviceIndex),
@@ -100,6 +104,9 @@ final class EventIndex {
             change.releasedDevices()
                     .forEach((int deviceIndex) -> lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount);
         }
+        state.getUsage(event.getEventId())
+                .waivedDevices()
+                .forEach((int deviceIndex) -> rotationSeconds[getSlot(deviceIndex)] = Integer.MAX_VALUE);
     }
 
     /** Returns a candidate's position in per-device arrays, whose length is proportional to the number of candidates. */

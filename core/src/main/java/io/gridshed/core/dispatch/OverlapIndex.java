@@ -21,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class OverlapIndex {
     /** What one unfinished event contributes to the counts. */
-    private record Contribution(RegionEvent event, RoaringBitmap used, Holdout holdout) {}
+    private record Contribution(RegionEvent event, RoaringBitmap waived, RoaringBitmap used, Holdout holdout) {}
 
     /**
      * How other events overlap the candidates of one event.
@@ -74,7 +74,7 @@ final class OverlapIndex {
         for (; finished.eventCount < finishedEvents.size(); finished.eventCount++) {
             RegionEvent event = finishedEvents.get(finished.eventCount);
             for (int i = 0; i < strata.getStratumCount() && !event.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
-                finished.used.or(RoaringBitmap.and(strata.getMembers(i), event.selectedDevices()));
+                finished.used.or(RoaringBitmap.and(strata.getMembers(i), findUsedDevices(event)));
             }
         }
         return new Overlap(
@@ -99,8 +99,9 @@ final class OverlapIndex {
             Contribution previous = contributionsByEventId.get(event.getEventId());
             if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
                 shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
-                if (previous == null || previous.event() != event) {
-                    var next = new Contribution(event, event.selectedDevices(), findHoldout(event));
+                RoaringBitmap waived = state.getUsage(event.getEventId()).waivedDevices();
+                if (previous == null || previous.event() != event || previous.waived() != waived) {
+                    var next = new Contribution(event, waived, findUsedDevices(event), findHoldout(event));
                     replaceContribution(previous, next);
                     contributionsByEventId.put(event.getEventId(), next);
                 }
@@ -115,6 +116,11 @@ final class OverlapIndex {
         }
         holdoutKey = shared == null ? HashCommon.murmurHash3(unusedKey) : shared.getKey();
         indexedLogIndex = appliedIndex;
+    }
+
+    private RoaringBitmap findUsedDevices(RegionEvent event) {
+        return RoaringBitmap.andNot(
+                event.selectedDevices(), state.getUsage(event.getEventId()).waivedDevices());
     }
 
     private void replaceContribution(@Nullable Contribution known, Contribution next) {
@@ -136,7 +142,7 @@ final class OverlapIndex {
     }
 
     private static Contribution createEmptyContribution(RegionEvent event) {
-        return new Contribution(event, new RoaringBitmap(), Holdout.NONE);
+        return new Contribution(event, new RoaringBitmap(), new RoaringBitmap(), Holdout.NONE);
     }
 
     private static Holdout findHoldout(RegionEvent event) {

@@ -19,7 +19,7 @@ final class Eligibility {
     private final boolean hasRestoreRules;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
-    private final RoaringBitmap selectedDevices;
+    private final RoaringBitmap chargedDevices;
     private final RoaringBitmap exhaustedDevices;
 
     /** @param hasRestoreRules as in {@code RoundEntry} */
@@ -32,7 +32,7 @@ final class Eligibility {
         scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
-        selectedDevices = ownEvent.map(own -> own.event().selectedDevices()).orElseGet(RoaringBitmap::new);
+        chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
     }
@@ -94,7 +94,7 @@ final class Eligibility {
         Program program = getProgram(deviceIndex);
         boolean isSeasonLimitReached = program.getMaxEventsPerSeason() > 0
                 && data.registry.getSeasonEventCount(deviceIndex) >= program.getMaxEventsPerSeason()
-                && !selectedDevices.contains(deviceIndex);
+                && !chargedDevices.contains(deviceIndex);
         // Rest separates different events. Rounds of one event have their own minimum off time.
         boolean isResting = program.getMinRestMillis() > 0
                 && data.registry.getLastReleaseMillis(deviceIndex) + program.getMinRestMillis() > timeMillis

@@ -24,6 +24,9 @@ final class EventCodec {
                 .setControllerState(event.controllerState())
                 .setAssignedDevices(encodeBitmap(event.assignedDevices()))
                 .setSelectedDevices(encodeBitmap(event.selectedDevices()))
+                .setWaivableDevices(encodeBitmap(tracked.usage().waivableDevices()))
+                .setWaivableBeginMillis(tracked.usage().beginMillis())
+                .setWaivedDevices(encodeBitmap(tracked.usage().waivedDevices()))
                 .setSchedule(tracked.schedule());
         event.revisions().forEach(revision -> stored.addRevisions(encodeRevision(revision)));
         event.changes().forEach(change -> stored.addChanges(encodeChange(change)));
@@ -72,7 +75,11 @@ final class EventCodec {
                 stored.getControllerState(),
                 decodeBitmap(stored.getAssignedDevices()),
                 decodeBitmap(stored.getSelectedDevices()));
-        return new TrackedEvent(event, stored.getSchedule(), cohorts.buildOrThrow());
+        var usage = new EventUsage(
+                decodeBitmap(stored.getWaivableDevices()),
+                stored.getWaivableBeginMillis(),
+                decodeBitmap(stored.getWaivedDevices()));
+        return new TrackedEvent(event, stored.getSchedule(), cohorts.buildOrThrow(), usage);
     }
 
     private static StoredRevision encodeRevision(EventRevision revision) {

@@ -142,6 +142,14 @@ final class EventLifecycle {
                 && spec.getActions().equals(previous.getActions())) {
             return amended;
         }
+        // A duration limit counts from the begin. It does not follow a later one, which a device may never receive.
+        long advanceMillis = Math.max(
+                0,
+                previous.getStartMillis() - previous.getRampInMillis() - Math.max(beginMillis, context.timeMillis()));
+        if (advanceMillis > 0) {
+            amended = amended.withAdvancedLimits(advanceMillis)
+                    .withUsage(amended.usage().withAmendedBegin(beginMillis));
+        }
         data.shadows.reissueCommands(amended.event().assignedDevices(), shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
                     .setEventRevision(spec.getRevision())
@@ -151,6 +159,9 @@ final class EventLifecycle {
                     .setRestoreWindowMillis(spec.getRestoreWindowMillis());
             if (isBeginChanged) {
                 reissued.setNotBeforeMillis(beginMillis > context.timeMillis() ? beginMillis : 0);
+            }
+            if (shadow.getLimitEndMillis() != RoundApplier.NO_LIMIT) {
+                reissued.setLimitEndMillis(shadow.getLimitEndMillis() - advanceMillis);
             }
             return reissued.build();
         });

@@ -104,6 +104,10 @@ public final class RegionInputs {
             }
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
+            case USAGE_WAIVER -> {
+                checkTime("observed_millis", entry.getUsageWaiver().getObservedMillis());
+                Bitmaps.decodeBitmap(entry.getUsageWaiver().getDevices());
+            }
             case ADVANCE_TIME, FRAGMENT -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
         }

@@ -36,6 +36,9 @@ public interface RegionState {
 
     Optional<RegionEvent> findEvent(String eventId);
 
+    /** Returns which devices the event has waived or may waive; none if it is unknown. */
+    EventUsage getUsage(String eventId);
+
     /** Returns a new bitmap of the owned devices in {@code scope}, without {@code excluded}. */
     RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);
 

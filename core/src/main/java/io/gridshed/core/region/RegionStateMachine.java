@@ -158,6 +158,11 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
+    public EventUsage getUsage(String eventId) {
+        return data.events.findEvent(eventId).map(TrackedEvent::usage).orElse(EventUsage.NONE);
+    }
+
+    @Override
     public RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded) {
         return ScopeFilter.findDevices(scope, data.devices, excluded);
     }
@@ -291,6 +296,7 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case ROUND -> new RoundApplier(data, context, round).applyRound(additions, releases);
+            case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {
                 advanceTime(context, entry.getAdvanceTime().getIsElapsedTimeInDoubt());
                 yield success;

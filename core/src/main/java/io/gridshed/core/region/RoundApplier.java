@@ -1,7 +1,6 @@
 package io.gridshed.core.region;
 
 import com.google.common.collect.Maps;
-import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -20,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
 final class RoundApplier {
-    private static final long NO_LIMIT = Long.MAX_VALUE;
+    static final long NO_LIMIT = Long.MAX_VALUE;
 
     private final RegionData data;
     private final EntryContext context;
@@ -49,16 +48,13 @@ final class RoundApplier {
                 RoaringBitmap.andNot(requestedAdditions, RoaringBitmap.or(requestedReleases, event.assignedDevices())));
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
+        EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
         data.events.commandRelease(event, released, context);
         displaceDevices(added);
         cohorts.forEach((limitEndMillis, devices) ->
                 data.shadows.commandDevices(devices, createCurtailment(tracked, limitEndMillis)));
-        RoaringBitmap.andNot(added, event.selectedDevices())
-                .forEach((int deviceIndex) -> data.devices.setValue(
-                        DeviceField.SEASON_EVENT_COUNT,
-                        deviceIndex,
-                        data.registry.getSeasonEventCount(deviceIndex) + 1));
         data.events.putEvent(recordRound(tracked, added, released)
+                .withUsage(usage)
                 .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT)));
         return context.createResult()
                 .setAddedCount(added.getCardinality())

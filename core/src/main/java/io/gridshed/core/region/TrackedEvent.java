@@ -2,11 +2,13 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.proto.EventSchedule;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -15,7 +17,11 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param limitCohorts the selected devices that have a duration limit, by the time at which they reach it
  */
-record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMap<Long, RoaringBitmap> limitCohorts) {
+record TrackedEvent(
+        RegionEvent event,
+        EventSchedule schedule,
+        ImmutableSortedMap<Long, RoaringBitmap> limitCohorts,
+        EventUsage usage) {
     static TrackedEvent createEvent(EventRevision revision, EventSchedule schedule) {
         var event = new RegionEvent(
                 ImmutableList.of(revision),
@@ -25,12 +31,17 @@ record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMa
                 ControllerState.getDefaultInstance(),
                 new RoaringBitmap(),
                 new RoaringBitmap());
-        return new TrackedEvent(event, schedule, ImmutableSortedMap.of());
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.of(), EventUsage.NONE);
     }
 
     /** Returns the selected devices that have reached their duration limit by {@code timeMillis}. */
     RoaringBitmap findExhaustedDevices(long timeMillis) {
         return RoaringBitmap.or(limitCohorts.headMap(timeMillis, true).values().iterator());
+    }
+
+    /** Returns the devices whose season count includes this event. */
+    RoaringBitmap findChargedDevices() {
+        return RoaringBitmap.andNot(event.selectedDevices(), usage.waivedDevices());
     }
 
     /** Returns the start of a lease that is issued at {@code timeMillis}. */
@@ -39,7 +50,7 @@ record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMa
     }
 
     TrackedEvent withSchedule(EventSchedule.Builder newSchedule) {
-        return new TrackedEvent(event, newSchedule.build(), limitCohorts);
+        return new TrackedEvent(event, newSchedule.build(), limitCohorts, usage);
     }
 
     TrackedEvent withRevision(EventRevision revision) {
@@ -81,11 +92,27 @@ record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMa
         var merged = new TreeMap<Long, RoaringBitmap>(limitCohorts);
         addedCohorts.forEach((limitEndMillis, devices) ->
                 merged.merge(limitEndMillis, devices, (first, second) -> RoaringBitmap.or(first, second)));
-        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged));
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged), usage);
+    }
+
+    /** The duration limit of a waived device counts from its next selection. */
+    TrackedEvent withUsage(EventUsage newUsage) {
+        SortedMap<Long, RoaringBitmap> cohorts = newUsage.waivedDevices().isEmpty()
+                ? limitCohorts
+                : Maps.transformValues(
+                        limitCohorts, devices -> RoaringBitmap.andNot(devices, newUsage.waivedDevices()));
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(cohorts), newUsage);
+    }
+
+    /** Returns the event with every duration limit reached {@code advanceMillis} earlier. */
+    TrackedEvent withAdvancedLimits(long advanceMillis) {
+        ImmutableSortedMap.Builder<Long, RoaringBitmap> advanced = ImmutableSortedMap.naturalOrder();
+        limitCohorts.forEach((limitEndMillis, devices) -> advanced.put(limitEndMillis - advanceMillis, devices));
+        return new TrackedEvent(event, schedule, advanced.buildOrThrow(), usage);
     }
 
     private TrackedEvent withEvent(RegionEvent newEvent) {
-        return new TrackedEvent(newEvent, schedule, limitCohorts);
+        return new TrackedEvent(newEvent, schedule, limitCohorts, usage);
     }
 
     private static <T> ImmutableList<T> appendElement(List<T> elements, T element) {

@@ -1,0 +1,47 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.EventUsage;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Finds the devices that have confirmed their release from an event before its curtailment could begin. */
+public final class UsageWaivers {
+    private UsageWaivers() {}
+
+    /**
+     * Returns one entry per event with such devices.
+     *
+     * @param regionTimeMillis is read after the confirmations, so that none is newer than the entry states
+     */
+    public static List<UsageWaiverEntry> planWaivers(
+            RegionState state, DeviceObservations observations, LongSupplier regionTimeMillis) {
+        long appliedIndex = state.getAppliedIndex();
+        var waivers = new ArrayList<UsageWaiverEntry>();
+        for (RegionEvent event : state.getEvents()) {
+            EventUsage usage = state.getUsage(event.getEventId());
+            if (usage.waivableDevices().isEmpty() || !usage.isBeforeBegin(regionTimeMillis.getAsLong())) {
+                continue;
+            }
+            RoaringBitmap confirmed = Bitmaps.filterBitmap(
+                    RoaringBitmap.andNot(usage.waivableDevices(), event.assignedDevices()),
+                    deviceIndex -> observations.getConfirmedIndex(deviceIndex)
+                            >= state.getShadows().getCommandIndex(deviceIndex));
+            if (!confirmed.isEmpty()) {
+                waivers.add(UsageWaiverEntry.newBuilder()
+                        .setEventId(event.getEventId())
+                        .setDevices(Bitmaps.encodeBitmap(confirmed))
+                        .setObservedLogIndex(appliedIndex)
+                        .setObservedMillis(regionTimeMillis.getAsLong())
+                        .build());
+            }
+        }
+        return waivers;
+    }
+}

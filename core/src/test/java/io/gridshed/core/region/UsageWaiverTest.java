@@ -1,0 +1,147 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.UsageWaivers;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Devices 0 and 1 are selected for an event that begins in 4 minutes. */
+class UsageWaiverTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long BEGIN_MILLIS = START_MILLIS + 4 * MINUTE_MILLIS;
+    private static final long LIMIT_MILLIS = 5 * MINUTE_MILLIS;
+
+    private final RegionFixture region = RegionFixture.createRegion(1, 3);
+    private final DeviceObservations observations = new DeviceObservations();
+
+    @BeforeEach
+    void scheduleEvent() {
+        region.applyChange(change -> change.setPutProgram(Program.newBuilder()
+                .setName("standard")
+                .setMaxEventsPerSeason(1)
+                .setMaxEventDurationMillis(LIMIT_MILLIS)
+                .setMinRestMillis(Duration.ofHours(12).toMillis())));
+        region.deliverEvent(createSpec("E1", 1).setStartMillis(BEGIN_MILLIS));
+        addDevices(BEGIN_MILLIS, 0, 1);
+    }
+
+    @Test
+    void waivesOnlyTheDeviceThatConfirmedTheCancel() {
+        confirmState(1);
+        cancelEvent();
+        confirmState(0);
+        assertThat(findEligibleDevices()).containsExactly(2);
+
+        region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
+        planWaivers().forEach(this::applyWaiver);
+
+        assertThat(findEligibleDevices()).containsExactly(0, 2);
+        assertThat(region.state.getRegistry().getLastReleaseMillis(0)).isZero();
+        assertThat(planWaivers()).isEmpty();
+    }
+
+    @Test
+    void chargesDeviceWhoseConfirmationIsSeenAfterTheOriginalBegin() {
+        region.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS + MINUTE_MILLIS));
+        cancelEvent();
+        region.advanceTo(BEGIN_MILLIS);
+        confirmState(0);
+
+        assertThat(planWaivers()).isEmpty();
+    }
+
+    @Test
+    void ignoresWaiverOfDeviceThatWasAddedAgainSinceTheObservation() {
+        region.releaseDevices("E1", 0);
+        confirmState(0);
+        UsageWaiverEntry stale = Iterables.getOnlyElement(planWaivers());
+        addDevices(BEGIN_MILLIS, 0);
+        cancelEvent();
+        applyWaiver(stale);
+
+        assertThat(findEligibleDevices()).containsExactly(2);
+    }
+
+    @Test
+    void chargesWaivedDeviceAgainAndRestartsItsDurationLimit() {
+        long postponedMillis = BEGIN_MILLIS + 30 * MINUTE_MILLIS;
+        region.deliverEvent(createSpec("E1", 2).setStartMillis(postponedMillis));
+        region.releaseDevices("E1", 0, 1);
+        confirmState(0);
+        UsageWaiverEntry waiver = Iterables.getOnlyElement(planWaivers());
+        applyWaiver(waiver);
+        region.advanceTo(postponedMillis - MINUTE_MILLIS);
+        addDevices(postponedMillis, 0);
+        applyWaiver(waiver);
+
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(postponedMillis + LIMIT_MILLIS);
+    }
+
+    @Test
+    void earlierStartAdvancesDurationLimitAndEndsWaivers() {
+        region.deliverEvent(createSpec("E1", 2));
+        assertThat(region.getDesiredState(0).notBeforeMillis()).isZero();
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+
+        region.releaseDevices("E1", 0);
+        confirmState(0);
+        assertThat(planWaivers()).isEmpty();
+
+        region.advanceTo(START_MILLIS + LIMIT_MILLIS);
+        assertThat(region.getCurtailedDevices()).isEmpty();
+    }
+
+    @Test
+    void keepsTheRestOfDeviceThatWasDisplacedWhileCurtailed() {
+        region.deliverEvent(createSpec("running", 1).setPriority(-1));
+        region.addDevices("running", 2);
+        region.applyChange(change -> change.setPutProgram(Program.newBuilder().setName("standard")));
+        addDevices(BEGIN_MILLIS, 2);
+        region.advanceBy(Duration.ofMinutes(1));
+        cancelEvent();
+        confirmState(2);
+        planWaivers().forEach(this::applyWaiver);
+
+        assertThat(region.state.getRegistry().getSeasonEventCount(2)).isEqualTo(1);
+        assertThat(region.state.getRegistry().getLastReleaseMillis(2)).isEqualTo(START_MILLIS);
+    }
+
+    private void addDevices(long notBeforeMillis, int... deviceIndexes) {
+        ControlResult result =
+                region.applyRound(region.planRound("E1", RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
+                        .setNotBeforeMillis(notBeforeMillis));
+        assertThat(result.getAddedCount()).isEqualTo(deviceIndexes.length);
+    }
+
+    private void cancelEvent() {
+        region.deliverEvent(createSpec("E1", 9).setIsCancelled(true));
+    }
+
+    private void confirmState(int deviceIndex) {
+        observations.recordConfirmation(deviceIndex, region.state.getShadows().getIndex(deviceIndex));
+    }
+
+    private List<UsageWaiverEntry> planWaivers() {
+        return UsageWaivers.planWaivers(region.state, observations, () -> region.nowMillis);
+    }
+
+    private void applyWaiver(UsageWaiverEntry waiver) {
+        region.applyEntry(entry -> entry.setUsageWaiver(waiver));
+    }
+
+    private RoaringBitmap findEligibleDevices() {
+        return region.state.findEligibleDevices(createSpec("E2", 1).build(), region.nowMillis);
+    }
+}
