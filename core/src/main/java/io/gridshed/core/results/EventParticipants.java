@@ -67,12 +67,13 @@ public final class EventParticipants {
         int rampInCount = Math.toIntExact((window.startMillis() - window.rampInStartMillis()) / intervalMillis);
         int windowCount = Math.toIntExact((window.endMillis() - window.startMillis()) / intervalMillis);
         Strata strata = Strata.fromDesign(event.design());
-        RoaringBitmap usedHoldout = RoaringBitmap.and(new RoaringBitmap(), event.selectedDevices());
+        RoaringBitmap usedHoldout = RoaringBitmap.and(strata.getMinimumHoldout(), event.selectedDevices());
         List<Integer> firstIntervals = new ArrayList<>();
         List<Integer> usedHoldoutCounts = new ArrayList<>();
         for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
-            long surveyOffset = Math.floorDiv(event.design().getSurveyMillis() - window.startMillis(), intervalMillis);
-            firstIntervals.add(Math.clamp(surveyOffset, -rampInCount, windowCount));
+            long surveyOffset = Math.floorDiv(strata.getSurveyMillis(stratum) - window.startMillis(), intervalMillis);
+            firstIntervals.add(
+                    strata.isLate(stratum) ? Math.clamp(surveyOffset, -rampInCount, windowCount) : -rampInCount);
             usedHoldoutCounts.add(RoaringBitmap.andCardinality(strata.getMembers(stratum), usedHoldout));
         }
         return new EventFacts(
@@ -138,7 +139,7 @@ public final class EventParticipants {
         var member = new IntervalOwnership.Member(
                 registry.getDeviceId(deviceIndex),
                 treated.contains(deviceIndex),
-                event.design().getSurveyMillis(),
+                stratum == NO_STRATUM ? event.design().getSurveyMillis() : strata.getSurveyMillis(stratum),
                 facts.findFirstInterval(stratum));
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments);
         String metering = previous == null ? null : previous.metering();

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.report;
 
+import com.google.common.collect.Maps;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
@@ -16,7 +17,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,9 +36,18 @@ final class EventReporter {
     private final List<EventStatusRecord> statuses;
     private final List<ResultRecord> results;
     private final Map<String, RoaringBitmap> resultDevicesByEvent = new HashMap<>();
+    private final long runEndMicros;
+    private final Map<String, EventSchedule> schedules;
 
-    EventReporter(HistoryReader history, RunRecord run, RecordedDevices devices) {
+    EventReporter(
+            HistoryReader history,
+            RunRecord run,
+            RecordedDevices devices,
+            Map<String, List<RequestAttempts>> requestsByEventId) {
         this.run = run;
+        runEndMicros = run.startMicros() + (long) (run.durationSeconds() * MICROS_PER_SECOND);
+        schedules = new TreeMap<>(Maps.transformValues(
+                requestsByEventId, requests -> EventSchedule.fromRequests(requests, runEndMicros)));
         double timeFactor = history.readRecords(HistoryFile.SIMULATOR).stream()
                 .mapToDouble(SimulatorRecord::timeFactor)
                 .reduce(1, Math::max);
@@ -52,15 +65,17 @@ final class EventReporter {
     /** @param requests the event's requests that were not refused, in time order */
     Report.Event buildEvent(List<RequestAttempts> requests, EventDevices devices) {
         String eventId = requests.getFirst().getEventId();
-        long runEndMicros = run.startMicros() + (long) (run.durationSeconds() * MICROS_PER_SECOND);
-        var schedule = EventSchedule.fromRequests(requests, runEndMicros);
+        EventSchedule schedule = Objects.requireNonNull(schedules.get(eventId));
         List<ResultRecord> eventResults = results.stream()
                 .filter(result -> result.eventId().equals(eventId))
                 .toList();
         long intervalMicros = run.intervalSeconds() * MICROS_PER_SECOND;
-        var shed = new TrueShed(truth.stream()
-                .filter(record -> record.eventId().equals(eventId))
-                .toList());
+        var shed = new TrueShed(
+                truth.stream()
+                        .filter(record -> record.eventId().equals(eventId))
+                        .toList(),
+                Set.copyOf(Maps.filterValues(schedules, other -> other.finishMicros() <= schedule.selectionMicros())
+                        .keySet()));
         double trueWattHours = shed.sumWattHours(
                 Math.floorDiv(schedule.startMicros(), intervalMicros) * run.intervalSeconds(),
                 region -> Math.ceilDiv(findEndMicros(region, requests, schedule, eventResults), intervalMicros)
@@ -83,8 +98,9 @@ final class EventReporter {
     }
 
     /**
-     * Returns when the event ended in {@code region}. A cancel takes effect between its first attempt and the response
-     * that lists the region, and only the region's result records when. A result outside these bounds is not believed.
+     * Returns when the event ended in {@code region}. A cancel, or an amend to an end that has passed, takes effect between
+     * its first attempt and the response that lists the region, and only the region's result records when. A result outside
+     * these bounds is not believed.
      */
     private static long findEndMicros(
             String region, List<RequestAttempts> requests, EventSchedule schedule, List<ResultRecord> results) {
@@ -96,7 +112,7 @@ final class EventReporter {
                 .filter(cancel -> cancel.effectiveRegions().contains(region))
                 .mapToLong(OperatorRecord::receivedMicros)
                 .min()
-                .orElse(cancels.isEmpty() ? schedule.endMicros() : Long.MAX_VALUE);
+                .orElse(cancels.isEmpty() ? findLatestAmendedEndMicros(region, requests, schedule) : Long.MAX_VALUE);
         return results.stream()
                 .filter(result -> region.equals(result.region()))
                 .flatMap(result -> result.manifest().findValuesAsText("window_end").stream())
@@ -104,6 +120,20 @@ final class EventReporter {
                 .map(endMicros -> Math.clamp(endMicros, schedule.endMicros(), latestMicros))
                 .max()
                 .orElse(schedule.endMicros());
+    }
+
+    private static long findLatestAmendedEndMicros(
+            String region, List<RequestAttempts> requests, EventSchedule schedule) {
+        long latestMicros = 0;
+        for (RequestAttempts request : requests) {
+            OperatorRecord answer = request.answer();
+            long appliedByMicros =
+                    answer.effectiveRegions().contains(region) ? answer.receivedMicros() : Long.MAX_VALUE;
+            latestMicros = Math.max(
+                    Objects.requireNonNullElse(answer.endMicros(), latestMicros),
+                    Math.min(latestMicros, appliedByMicros));
+        }
+        return Math.max(latestMicros, schedule.endMicros());
     }
 
     private List<Report.Minute> buildMinutes(String eventId, EventSchedule schedule, TrueShed shed) {

@@ -12,27 +12,42 @@ import java.util.TreeMap;
  * An event as the operator's requests define it.
  *
  * @param endMicros the end, the cancel or the end of the run, whichever came first
+ * @param selectionMicros when the regions choose the event's first devices
+ * @param finishMicros when its last device has returned
  * @param targetMegawattsByMicros the target from each time on
  */
-record EventSchedule(long startMicros, long endMicros, NavigableMap<Long, Double> targetMegawattsByMicros) {
+record EventSchedule(
+        long startMicros,
+        long endMicros,
+        long selectionMicros,
+        long finishMicros,
+        NavigableMap<Long, Double> targetMegawattsByMicros) {
+    private static final long SELECTION_LEAD_MICROS = 300_000_000;
+
     /** @param requests the event's requests that were not refused, in time order */
     static EventSchedule fromRequests(List<RequestAttempts> requests, long runEndMicros) {
         long startMicros = requests.getFirst().getSentMicros();
         long endMicros = runEndMicros;
+        long finishMicros = runEndMicros;
         NavigableMap<Long, Double> targets = new TreeMap<>();
         for (RequestAttempts request : requests) {
             OperatorRecord answer = request.answer();
             if (request.hasAction(OperatorRecord.CANCEL_EVENT)) {
                 endMicros = Math.min(endMicros, request.getSentMicros());
+                finishMicros = Math.min(finishMicros, answer.receivedMicros());
                 break;
             }
             startMicros = requireNonNullElse(answer.startMicros(), startMicros);
             endMicros = requireNonNullElse(answer.endMicros(), endMicros);
+            finishMicros = requireNonNullElse(answer.hardEndMicros(), finishMicros);
             if (answer.targetMegawatts() != null) {
                 targets.put(targets.isEmpty() ? Long.MIN_VALUE : request.getSentMicros(), answer.targetMegawatts());
             }
         }
-        return new EventSchedule(startMicros, Math.min(endMicros, runEndMicros), targets);
+        long selectionMicros =
+                Math.max(requests.getFirst().answer().receivedMicros(), startMicros - SELECTION_LEAD_MICROS);
+        return new EventSchedule(
+                startMicros, Math.min(endMicros, runEndMicros), selectionMicros, finishMicros, targets);
     }
 
     double computeMeanTargetMegawatts(long fromMicros, long toMicros) {

@@ -111,17 +111,19 @@ public final class ReportBuilder {
     }
 
     private List<Report.Event> buildEvents() {
-        var reporter = new EventReporter(history, run, devices);
-        List<Report.Event> reports = new ArrayList<>();
-        events.forEach((eventId, eventDevices) -> {
-            List<RequestAttempts> accepted = requests.stream()
-                    .filter(request -> request.getEventId().equals(eventId) && request.mayHaveEffect())
-                    .dropWhile(request -> !request.hasAction(OperatorRecord.SUBMIT_EVENT))
-                    .toList();
-            if (!accepted.isEmpty()) {
-                reports.add(reporter.buildEvent(accepted, eventDevices));
-            }
-        });
-        return reports;
+        Map<String, List<RequestAttempts>> acceptedByEventId = new LinkedHashMap<>();
+        for (String eventId : events.keySet()) {
+            acceptedByEventId.put(
+                    eventId,
+                    requests.stream()
+                            .filter(request -> request.getEventId().equals(eventId) && request.mayHaveEffect())
+                            .dropWhile(request -> !request.hasAction(OperatorRecord.SUBMIT_EVENT))
+                            .toList());
+        }
+        acceptedByEventId.values().removeIf(List::isEmpty);
+        var reporter = new EventReporter(history, run, devices, acceptedByEventId);
+        return acceptedByEventId.entrySet().stream()
+                .map(event -> reporter.buildEvent(event.getValue(), Objects.requireNonNull(events.get(event.getKey()))))
+                .toList();
     }
 }

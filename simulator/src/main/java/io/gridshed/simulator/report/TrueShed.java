@@ -2,23 +2,22 @@ package io.gridshed.simulator.report;
 
 import io.gridshed.simulator.history.TruthRecord;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The truth records of one event. Times are Unix seconds. */
-record TrueShed(List<TruthRecord> records) {
+/**
+ * The truth records of one event. Times are Unix seconds.
+ *
+ * @param finishedEventIds the events that had finished when this one chose its devices
+ */
+record TrueShed(List<TruthRecord> records, Set<String> finishedEventIds) {
     /** Sums each region's energy from {@code fromSeconds} until that region's end. */
     double sumWattHours(long fromSeconds, ToLongFunction<String> endSecondsByRegion) {
-        double sum = 0;
-        for (TruthRecord record : records) {
-            long endIndex = Math.min(
-                    record.shedWattHours().length,
-                    endSecondsByRegion.applyAsLong(record.region()) - record.startSeconds());
-            for (long index = Math.max(0, fromSeconds - record.startSeconds()); index < endIndex; index++) {
-                sum += record.shedWattHours()[(int) index];
-            }
-        }
-        return sum;
+        return records.stream()
+                .mapToDouble(record -> record.sumWattHours(
+                        fromSeconds, endSecondsByRegion.applyAsLong(record.region()), finishedEventIds))
+                .sum();
     }
 
     double computeMeanMegawatts(long fromSeconds, int durationSeconds) {

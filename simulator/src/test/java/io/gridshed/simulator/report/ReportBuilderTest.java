@@ -129,9 +129,9 @@ class ReportBuilderTest {
         addRow(90, "d1", CURTAILMENT_STARTED, 12, true);
         double[] wattHours = new double[400];
         Arrays.fill(wattHours, 500);
-        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "north", START_SECONDS, wattHours));
-        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "south", START_SECONDS, wattHours));
-        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E2", "south", START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "north", START_SECONDS, wattHours, Map.of()));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "south", START_SECONDS, wattHours, Map.of()));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E2", "south", START_SECONDS, wattHours, Map.of()));
         history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(70), "E1", 3));
         history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(110), "E1", 4));
         history.appendRecord(
@@ -218,7 +218,7 @@ class ReportBuilderTest {
                 .put(
                         "window_end",
                         Instant.ofEpochSecond(START_SECONDS + windowEndSeconds).toString());
-        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", region, START_SECONDS, wattHours));
+        history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", region, START_SECONDS, wattHours, Map.of()));
         history.appendRecord(HistoryFile.RESULTS, new ResultRecord(null, 1, "E1", region, 1, "h", null, 5, manifest));
     }
 

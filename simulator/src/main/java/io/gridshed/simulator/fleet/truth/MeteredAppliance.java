@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class MeteredAppliance {
     private final Appliance appliance;
     private @Nullable ShedLedger ledger;
+    private @Nullable EarlierRebound earlierRebound;
     private boolean isCurtailed;
     private long timeMillis;
     private double creditedWattHours;
@@ -44,6 +45,9 @@ public final class MeteredAppliance {
             double shedWattHours = appliance.getBaselineEnergyWattHours() - appliance.getEnergyWattHours();
             ledger.addEnergy(timeMillis, targetMillis, shedWattHours - creditedWattHours);
             creditedWattHours = shedWattHours;
+            if (earlierRebound != null) {
+                earlierRebound.advanceCopies(timeMillis, targetMillis, ledger);
+            }
             creditPower(ledger, getShedWatts());
         }
         timeMillis = targetMillis;
@@ -54,6 +58,10 @@ public final class MeteredAppliance {
         if (ledger != null) {
             creditPower(ledger, 0);
             ledger.addCurtailedCount(isCurtailed ? -1 : 0);
+            if (!ledger.getEventId().equals(eventLedger.getEventId())) {
+                earlierRebound = earlierRebound == null ? new EarlierRebound() : earlierRebound;
+                earlierRebound.addEvent(ledger.getEventId(), appliance);
+            }
         }
         appliance.startCurtailment((Action.Curtailment) state.action(), state.comfortLimit());
         isCurtailed = true;

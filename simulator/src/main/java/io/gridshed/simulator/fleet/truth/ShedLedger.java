@@ -1,8 +1,11 @@
 package io.gridshed.simulator.fleet.truth;
 
+import com.google.common.collect.Maps;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.history.TruthRecord;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The true shed of one event's devices in one region and one event loop. Not thread-safe. */
 public final class ShedLedger {
@@ -10,6 +13,7 @@ public final class ShedLedger {
     private final String region;
     private final long startSeconds;
     private final DoubleArrayList wattHoursBySecond = new DoubleArrayList();
+    private final Map<String, DoubleArrayList> reboundByEarlierEventId = new HashMap<>();
     private long addedCount;
     private int curtailedCount;
     private double shedWatts;
@@ -27,11 +31,23 @@ public final class ShedLedger {
 
     /** Spreads {@code wattHours} evenly over the time from {@code fromMillis} to the later {@code toMillis}. */
     public void addEnergy(long fromMillis, long toMillis, double wattHours) {
+        spreadEnergy(wattHoursBySecond, fromMillis, toMillis, wattHours);
+    }
+
+    void addEarlierRebound(String earlierEventId, long fromMillis, long toMillis, double wattHours) {
+        spreadEnergy(
+                reboundByEarlierEventId.computeIfAbsent(earlierEventId, _ -> new DoubleArrayList()),
+                fromMillis,
+                toMillis,
+                wattHours);
+    }
+
+    private void spreadEnergy(DoubleArrayList series, long fromMillis, long toMillis, double wattHours) {
         int endIndex = (int) (Math.ceilDiv(toMillis, 1000) - startSeconds);
-        if (endIndex > wattHoursBySecond.size()) {
-            wattHoursBySecond.size(endIndex);
+        if (endIndex > series.size()) {
+            series.size(endIndex);
         }
-        double[] bins = wattHoursBySecond.elements();
+        double[] bins = series.elements();
         double wattHoursPerMillisecond = wattHours / (double) (toMillis - fromMillis);
         for (int index = (int) (fromMillis / 1000 - startSeconds); index < endIndex; index++) {
             long binMillis = (startSeconds + index) * 1000;
@@ -57,6 +73,11 @@ public final class ShedLedger {
     }
 
     public TruthRecord toRecord() {
-        return new TruthRecord(eventId, region, startSeconds, wattHoursBySecond.toDoubleArray());
+        return new TruthRecord(
+                eventId,
+                region,
+                startSeconds,
+                wattHoursBySecond.toDoubleArray(),
+                Map.copyOf(Maps.transformValues(reboundByEarlierEventId, series -> series.toDoubleArray())));
     }
 }

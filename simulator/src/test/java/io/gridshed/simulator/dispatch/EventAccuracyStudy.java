@@ -1,0 +1,164 @@
+package io.gridshed.simulator.dispatch;
+
+import com.google.common.math.Stats;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Compares verified totals with the truth over many seeds, for events that the real planner runs in simulated time. */
+record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
+    private static final int RUN_SECONDS = 1500;
+
+    /** Every request falls inside an interval of 60 s or 300 s. */
+    enum Timeline {
+        SINGLE,
+        /** A second event of the same priority starts during the first. */
+        OVERLAPPING,
+        /** An emergency takes devices from the first event. */
+        DISPLACING,
+        /** The second event starts 30 s after the first has finished. */
+        BACK_TO_BACK,
+        /** The second event starts 5 minutes after the first has finished, during its rebound. */
+        AFTER_REST,
+        /** The second event ramps in during the first, which is cancelled with a ramp. */
+        RAMPED,
+        /** The region receives an end that passed 6 minutes earlier. */
+        LATE_AMEND,
+        /** An emergency asks for more than one feeder has, during a regional event. */
+        FEEDER_EMERGENCY,
+        /** Half of the devices come online during an event that needs them. */
+        LATE_DEVICES
+    }
+
+    /** The comparisons of one event over all seeds. */
+    record Outcome(List<Comparison> trials) {
+        Stats computeRelativeErrors() {
+            return computeShares(trial -> (double) trial.totals().shedWh() - trial.trueShedWh());
+        }
+
+        long countCovered() {
+            return trials.stream().filter(Comparison::isCovered).count();
+        }
+
+        /** Relates an energy of each trial to the mean true shed. */
+        Stats computeShares(ToDoubleFunction<Comparison> getWattHours) {
+            double meanShedWh = Stats.of(trials.stream().mapToDouble(Comparison::trueShedWh))
+                    .mean();
+            return Stats.of(trials.stream().mapToDouble(trial -> getWattHours.applyAsDouble(trial) / meanShedWh));
+        }
+    }
+
+    /** Arguments: timeline, fleet ({@code physical} or {@code steady}), device count, interval in seconds and seed count. */
+    public static void main(String[] arguments) {
+        var study = new EventAccuracyStudy(
+                Timeline.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
+                arguments[1].equals("steady") ? LoopFleet.STEADY : LoopFleet.PHYSICAL,
+                Integer.parseInt(arguments[2]),
+                Integer.parseInt(arguments[3]));
+        List<Outcome> outcomes = study.runTrials(Integer.parseInt(arguments[4]));
+        for (int index = 0; index < outcomes.size(); index++) {
+            Outcome outcome = outcomes.get(index);
+            Stats errors = outcome.computeRelativeErrors();
+            System.out.printf(
+                    "%s E%d: bias %+.2f%% +- %.2f, deviation %.2f%%, margin %.2f%%, covered %d, no margin %.1f%%, ramps %+.1f%% (true %+.1f%%)%n",
+                    String.join(" ", arguments),
+                    index + 1,
+                    100 * errors.mean(),
+                    100 * errors.sampleStandardDeviation() / Math.sqrt((double) errors.count()),
+                    100 * errors.sampleStandardDeviation(),
+                    100
+                            * outcome.computeShares(
+                                            trial -> (double) trial.totals().computeMarginWh())
+                                    .mean(),
+                    outcome.countCovered(),
+                    100
+                            * outcome.computeShares(trial ->
+                                            (double) trial.totals().coverage().noMarginShedWh())
+                                    .mean(),
+                    100
+                            * outcome.computeShares(trial ->
+                                            (double) (trial.totals().ramps().rampInShedWh()
+                                                    + trial.totals().ramps().rampOutShedWh()))
+                                    .mean(),
+                    100
+                            * outcome.computeShares(trial -> trial.trueRampInWh() + trial.trueRampOutWh())
+                                    .mean());
+        }
+    }
+
+    /** Returns an outcome for each event of the timeline. */
+    List<Outcome> runTrials(int seedCount) {
+        List<List<Comparison>> trials = LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToObj(this::runTrial)
+                .toList();
+        return IntStream.range(0, trials.getFirst().size())
+                .mapToObj(event -> new Outcome(
+                        trials.stream().map(trial -> trial.get(event)).toList()))
+                .toList();
+    }
+
+    private List<Comparison> runTrial(long seed) {
+        var verified = new VerifiedLoop(fleet, deviceCount, seed);
+        runTimeline(verified.loop, verified.region);
+        verified.loop.runUntil(RUN_SECONDS);
+        return verified.verifyEvents(intervalSeconds);
+    }
+
+    private void runTimeline(ClosedLoop loop, LoopRegion region) {
+        switch (timeline) {
+            case SINGLE -> loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+            case OVERLAPPING, DISPLACING -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
+                loop.submitEvent(
+                        prepareEvent(loop, "E2", 200, 440, 1130).setPriority(timeline == Timeline.DISPLACING ? 90 : 0));
+            }
+            case BACK_TO_BACK, AFTER_REST -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 300, 70, 650));
+                loop.submitEvent(prepareEvent(loop, "E2", 300, timeline == Timeline.BACK_TO_BACK ? 740 : 1010, 1370));
+            }
+            case RAMPED -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1400));
+                loop.runUntil(200);
+                loop.submitEvent(
+                        loop.createSpec("E2", 200.0 * deviceCount, 650, 1190).setRampInMillis(400_000));
+                loop.runUntil(830);
+                loop.cancelEvent("E1", 400);
+            }
+            case LATE_AMEND -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1400));
+                loop.runUntil(1010);
+                EventSpec spec = region.getEvent("E1").getSpec();
+                region.deliverSpec(spec.toBuilder()
+                        .setRevision(spec.getRevision() + 1)
+                        .setEndMillis(loop.getNowMillis() - 360_000)
+                        .build());
+            }
+            case FEEDER_EMERGENCY -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
+                loop.submitEvent(prepareEvent(loop, "E2", 300, 440, 1130)
+                        .setPriority(90)
+                        .setScope(EventScope.newBuilder().addFeeders("f0")));
+            }
+            case LATE_DEVICES -> {
+                List<LoopDevice> lateDevices = region.devices.subList(0, deviceCount / 2);
+                lateDevices.forEach(device -> device.isOnline = false);
+                loop.submitEvent(prepareEvent(loop, "E1", 500, 70, 1010));
+                loop.runUntil(440);
+                lateDevices.forEach(device -> device.isOnline = true);
+            }
+        }
+    }
+
+    /** Runs the loop until the event's start. */
+    private EventSpec.Builder prepareEvent(
+            ClosedLoop loop, String eventId, double wattsPerDevice, int startSeconds, int endSeconds) {
+        loop.runUntil(startSeconds);
+        return loop.createSpec(eventId, wattsPerDevice * deviceCount, startSeconds, endSeconds);
+    }
+}
