@@ -175,6 +175,7 @@ public final class CsvReader implements Closeable {
         private final String name;
         private final int index;
         private final Map<String, Instant> instantCache = new HashMap<>();
+        private final Map<String, List<Instant>> occurrenceCache = new HashMap<>();
         private final Map<String, Double> numberCache = new HashMap<>();
         private char decimalMark;
 
@@ -244,6 +245,22 @@ public final class CsvReader implements Closeable {
             return value;
         }
 
+        /**
+         * As {@link #getDouble}, for a column in which values above 1,000 are common. Three digits after a mark are a
+         * fraction only if an earlier row had that mark, or if it is a point in a comma-separated file.
+         */
+        public double getUngroupedDouble() {
+            String text = getText();
+            Long integer = Longs.tryParse(text);
+            if (integer != null) {
+                return integer.doubleValue();
+            }
+            if (decimalMark == 0 && header.separator() != ',' && POSSIBLY_GROUPED.matcher(text).matches()) {
+                throw createError("is ambiguous; write it without a thousands separator, or with other than 3 decimals");
+            }
+            return getDouble();
+        }
+
         /** Returns an integer. A zero fraction, as in 300.0, is accepted unless it could be a thousands group. */
         public long getLong() {
             String text = getText();
@@ -275,6 +292,30 @@ public final class CsvReader implements Closeable {
             } catch (IllegalArgumentException e) {
                 throw createError(String.valueOf(e.getMessage()));
             }
+        }
+
+        /**
+         * Returns the instants that a date and time can mean: two for a local time in the hour that an autumn clock
+         * change repeats, and otherwise one. Both arguments must be the same in every call.
+         *
+         * @param zone see {@link #getInstant}
+         * @param dateFormat null refuses a date whose order of day and month is ambiguous
+         */
+        public List<Instant> getOccurrences(@Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
+            if (occurrenceCache.size() >= MAX_CACHE_SIZE) {
+                occurrenceCache.clear();
+            }
+            return occurrenceCache.computeIfAbsent(getText(), text -> {
+                if (dateFormat == null && Timestamps.hasAmbiguousDate(text)) {
+                    throw createError("has an ambiguous order of day and month; write the date as YYYY-MM-DD, or state"
+                            + " the date format, as in --date-format " + DateFormat.MONTH_FIRST);
+                }
+                try {
+                    return Timestamps.parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
+                } catch (IllegalArgumentException e) {
+                    throw createError(String.valueOf(e.getMessage()));
+                }
+            });
         }
 
         /** Creates the error "SOURCE, line N: COLUMN='VALUE' {@code predicate}". */

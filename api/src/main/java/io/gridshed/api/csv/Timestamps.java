@@ -32,26 +32,42 @@ public final class Timestamps {
      * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
      */
     public static Instant parseTimestamp(String text, @Nullable ZoneId zone) {
+        List<Instant> instants = parseOccurrences(text, zone);
+        if (instants.size() > 1) {
+            throw new IllegalArgumentException(describeClockChange("occurs twice", zone));
+        }
+        return instants.getFirst();
+    }
+
+    /** As {@link #parseTimestamp}, but returns both instants of a local time that occurs twice, the earlier first. */
+    static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone) {
         TemporalAccessor parsed = parseFields(text);
         LocalDateTime local = LocalDateTime.from(parsed);
         ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
         if (offset != null) {
-            return local.toInstant(offset);
+            return List.of(local.toInstant(offset));
         }
         if (zone == null) {
             throw new IllegalArgumentException("has no UTC offset; add one, as in 2026-07-01T17:00:00Z");
         }
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-        if (offsets.size() != 1) {
-            throw new IllegalArgumentException(
-                    "%s in time zone %s because of a daylight-saving change; add a UTC offset"
-                            .formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", zone));
+        if (offsets.isEmpty()) {
+            throw new IllegalArgumentException(describeClockChange("does not exist", zone));
         }
-        return local.toInstant(offsets.getFirst());
+        return offsets.stream().map(local::toInstant).toList();
+    }
+
+    /** Returns whether {@code text} starts with a date that needs a {@link DateFormat}. */
+    static boolean hasAmbiguousDate(String text) {
+        return DAY_OR_MONTH_FIRST.matcher(text).matches();
+    }
+
+    private static String describeClockChange(String predicate, @Nullable ZoneId zone) {
+        return "%s in time zone %s because of a daylight-saving change; add a UTC offset".formatted(predicate, zone);
     }
 
     private static TemporalAccessor parseFields(String text) {
-        if (DAY_OR_MONTH_FIRST.matcher(text).matches()) {
+        if (hasAmbiguousDate(text)) {
             throw new IllegalArgumentException("has an ambiguous order of day and month; write the date as YYYY-MM-DD");
         }
         DateTimeParseException failure = null;
