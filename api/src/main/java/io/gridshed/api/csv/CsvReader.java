@@ -255,8 +255,11 @@ public final class CsvReader implements Closeable {
             if (integer != null) {
                 return integer.doubleValue();
             }
-            if (decimalMark == 0 && header.separator() != ',' && POSSIBLY_GROUPED.matcher(text).matches()) {
-                throw createError("is ambiguous; write it without a thousands separator, or with other than 3 decimals");
+            if (decimalMark == 0
+                    && header.separator() != ','
+                    && POSSIBLY_GROUPED.matcher(text).matches()) {
+                throw createError(
+                        "is ambiguous; write it without a thousands separator, or with other than 3 decimals");
             }
             return getDouble();
         }

@@ -3,7 +3,6 @@ package io.gridshed.api.csv;
 import io.gridshed.api.format.InvalidInputException;
 import java.util.Arrays;
 import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 
 /** The order of a numeric date that ends with its year. The date alone does not reveal it, so the user states it. */
 public enum DateFormat {

@@ -1,6 +1,7 @@
 package io.gridshed.api.operator;
 
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param region the region that owns the device, or that owned it last
  * @param destinationRegion where the device is moving, or has moved
+ * @param meterMinKw with {@code meterMaxKw}, the range of plausible power: as enrolled, or else the default
  * @param comfortMin degrees Celsius, or percent for a battery or EV charger; absent for the appliance's own limit
  * @param live absent if the region is unreachable or has not received the device yet
  */
@@ -20,6 +22,10 @@ public record DeviceDetails(
         @Nullable String destinationRegion,
         DeviceType deviceType,
         double ratedKw,
+        MeteringKind metering,
+        int refreshS,
+        double meterMinKw,
+        double meterMaxKw,
         @Nullable String homeId,
         @Nullable String substation,
         @Nullable String feeder,

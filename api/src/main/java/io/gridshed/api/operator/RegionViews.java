@@ -8,6 +8,7 @@ import io.gridshed.api.region.proto.DeviceCommand;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -17,6 +18,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,7 @@ public final class RegionViews {
             DeviceDetails.Enrollment enrollment,
             String destinationRegion,
             @Nullable RegionDeviceStatus status) {
+        MeterRange meterRange = MeterRange.fromRecord(device);
         return new DeviceDetails(
                 device.getDeviceId(),
                 region,
@@ -121,6 +124,10 @@ public final class RegionViews {
                 Strings.emptyToNull(destinationRegion),
                 DeviceType.ALL.get(device.getDeviceType()),
                 device.getRatedWatts() / 1e3,
+                MeteringKind.ALL.get(device.getMeteringKind()),
+                device.getRefreshSeconds(),
+                meterRange.minimumWatts() / 1e3,
+                meterRange.maximumWatts() / 1e3,
                 Strings.emptyToNull(device.getHomeId()),
                 Strings.emptyToNull(device.getSubstation()),
                 Strings.emptyToNull(device.getFeeder()),

@@ -21,9 +21,14 @@ public abstract class ListCommand<T> extends OperatorCommand {
     /** Adds one cell per heading. */
     protected abstract void addRow(TextTable table, T item);
 
+    /** Adds the query parameters of the command's options. */
+    protected ApiRequest addFilters(ApiRequest request) {
+        return request;
+    }
+
     @Override
     protected final int runCommand(OperatorClient client) throws IOException {
-        List<T> items = client.listAll(ApiRequest.createRequest("GET", path), itemType);
+        List<T> items = client.listAll(addFilters(ApiRequest.createRequest("GET", path)), itemType);
         printResult(items, out -> {
             var table = new TextTable(headings);
             items.forEach(item -> addRow(table, item));
