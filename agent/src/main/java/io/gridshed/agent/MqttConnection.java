@@ -150,7 +150,7 @@ final class MqttConnection implements Transport {
     }
 
     long findRequestSentMillis(Downlink.SyncResponse response) {
-        return exchange.findSentMillis(response.requestId());
+        return exchange.findSentMillis((int) response.requestId());
     }
 
     void receiveMessage(Downlink message, long nowMillis) {

@@ -8,18 +8,22 @@ public final class Coap {
     public static final int MAX_DATAGRAM_LENGTH = 1400;
 
     public static final int VERSION = 1;
+    public static final int HEADER_LENGTH = 4;
     public static final int MAX_TOKEN_LENGTH = 8;
     public static final int PAYLOAD_MARKER = 0xFF;
 
     public static final int TYPE_CONFIRMABLE = 0;
     public static final int TYPE_NON_CONFIRMABLE = 1;
     public static final int TYPE_ACKNOWLEDGEMENT = 2;
+    public static final int TYPE_RESET = 3;
 
+    public static final int CODE_EMPTY = 0x00;
     public static final int CODE_POST = 0x02;
     public static final int CODE_PUT = 0x03;
     public static final int CODE_CHANGED = 0x44;
     public static final int CODE_UNAUTHORIZED = 0x81;
     public static final int CODE_NOT_FOUND = 0x84;
+    public static final int CODE_SERVICE_UNAVAILABLE = 0xA3;
 
     public static final int OPTION_URI_HOST = 3;
     public static final int OPTION_URI_PORT = 7;

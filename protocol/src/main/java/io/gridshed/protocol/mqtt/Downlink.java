@@ -8,7 +8,7 @@ import io.gridshed.protocol.message.UploadReply;
 public sealed interface Downlink {
     record Push(Command command) implements Downlink {}
 
-    record SyncResponse(int requestId, SyncReply reply) implements Downlink {}
+    record SyncResponse(long requestId, SyncReply reply) implements Downlink {}
 
     record UploadResponse(UploadReply reply) implements Downlink {}
 

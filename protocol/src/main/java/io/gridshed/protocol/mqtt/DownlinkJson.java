@@ -75,7 +75,7 @@ final class DownlinkJson {
             case "unavailable" -> new SyncReply.Unavailable(json.getInt("retry_after_ms"));
             default -> throw new MalformedMessageException("result=" + result + " is unknown");
         };
-        return new Downlink.SyncResponse(json.getInt("request_id"), reply);
+        return new Downlink.SyncResponse(json.getLong("request_id"), reply);
     }
 
     static ObjectNode encodeUploadReply(UploadReply reply) {

@@ -7,7 +7,7 @@ import io.gridshed.protocol.message.SyncRequest;
 /** A message that a device publishes. */
 public sealed interface Uplink {
     /** The reply repeats {@code requestId}, so that the device knows when the answered request was sent. */
-    record Sync(int requestId, SyncRequest request) implements Uplink {}
+    record Sync(long requestId, SyncRequest request) implements Uplink {}
 
     record PushResponse(Confirmation confirmation) implements Uplink {}
 

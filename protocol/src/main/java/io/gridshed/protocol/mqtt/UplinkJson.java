@@ -52,7 +52,7 @@ final class UplinkJson {
 
     static Uplink.Sync decodeSync(JsonFields json) {
         return new Uplink.Sync(
-                json.getInt("request_id", 0),
+                json.getLong("request_id", 0),
                 new SyncRequest(
                         decodeStatus(json),
                         /* isPrimary= */ true,

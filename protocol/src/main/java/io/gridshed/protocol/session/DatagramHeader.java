@@ -21,7 +21,7 @@ public final class DatagramHeader {
         REQUEST,
         /** A protected response of the device at {@link #getDeviceIndex()} to a push. */
         RESPONSE,
-        /** Drop it without an answer. */
+        /** Drop it, after a Reset if {@link #needsReset()}. */
         INVALID
     }
 
@@ -32,6 +32,9 @@ public final class DatagramHeader {
     private String deviceId = "";
     private boolean isUrgentHello;
 
+    /** The Message ID of an invalid confirmable message; otherwise negative. */
+    int resetMessageId = -1;
+
     public Kind parseDatagram(byte[] array, int offset, int length) {
         try {
             message.parseDatagram(array, offset, length);
@@ -39,7 +42,16 @@ public final class DatagramHeader {
         } catch (MalformedMessageException e) {
             kind = Kind.INVALID;
         }
+        boolean isRejected = kind == Kind.INVALID
+                && length >= Coap.HEADER_LENGTH
+                && (array[offset] & 0xF0) == (Coap.VERSION << 6 | Coap.TYPE_CONFIRMABLE << 4);
+        resetMessageId = isRejected ? (array[offset + 2] & 0xFF) << Byte.SIZE | (array[offset + 3] & 0xFF) : -1;
         return kind;
+    }
+
+    /** Returns whether this is an invalid confirmable message, such as a ping (RFC 7252, sections 4.2 and 4.3). */
+    public boolean needsReset() {
+        return resetMessageId >= 0;
     }
 
     private Kind parseProtected() {

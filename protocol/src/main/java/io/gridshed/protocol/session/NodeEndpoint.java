@@ -55,6 +55,16 @@ public final class NodeEndpoint {
         NodeCodec.writeUnprotectedReply(output, header.message, code);
     }
 
+    /** Answers with 5.03 instead of a rejection that the node cannot prove to be current. */
+    public static void writeUnavailable(DatagramHeader header, ByteWriter output) {
+        NodeCodec.writeUnprotectedReply(output, header.message, Coap.CODE_SERVICE_UNAVAILABLE);
+    }
+
+    /** Answers a message for which {@link DatagramHeader#needsReset()} holds. */
+    public static void writeReset(DatagramHeader header, ByteWriter output) {
+        Coap.writeHeader(output.clearBytes(), Coap.TYPE_RESET, Coap.CODE_EMPTY, header.resetMessageId, 0, 0);
+    }
+
     /**
      * Verifies a request or response, and installs the session that a request opens. The table changes only for an
      * authentic datagram that is not a replay.

@@ -54,7 +54,7 @@ public final class SessionTable {
     }
 
     /** Returns the server nonce of the present or last session, or 0. */
-    int getServerNonce(int slot) {
+    public int getServerNonce(int slot) {
         return (int) getWord(slot, SENDER_ID_AND_SERVER_NONCE) & COUNTER_MASK;
     }
 

@@ -18,6 +18,7 @@ import io.gridshed.region.gateway.shard.GatewayCounter;
 import io.gridshed.region.gateway.shard.GatewayCounters;
 import io.gridshed.region.gateway.shard.GatewayDependencies;
 import io.gridshed.region.gateway.shard.GatewaySettings;
+import io.gridshed.region.gateway.udp.LocalAddresses;
 import io.gridshed.region.gateway.udp.SocketProvider;
 import io.gridshed.region.gateway.udp.UdpTransport;
 import io.grpc.BindableService;
@@ -96,8 +97,9 @@ public final class Gateway implements AutoCloseable {
             udpTransport = UdpTransport.startTransport(
                     core,
                     deviceSecret,
-                    node.getBindAddress(NodePort.DEVICE_UDP),
-                    node.getBindAddress(NodePort.BACKLOG_UDP),
+                    LocalAddresses.listAddresses(node.bindHost(), node.publicHost()),
+                    node.getPort(NodePort.DEVICE_UDP),
+                    node.getPort(NodePort.BACKLOG_UDP),
                     provider);
         } catch (IOException e) {
             mqttTransport.close();

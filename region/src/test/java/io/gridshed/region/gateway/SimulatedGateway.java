@@ -2,6 +2,7 @@ package io.gridshed.region.gateway;
 
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.region.gateway.shard.BarrierWait;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import java.util.Map;
 
@@ -19,6 +20,24 @@ public final class SimulatedGateway {
 
     public DeviceCredentials getCredentials() {
         return cell.devices.getFirst().credentials;
+    }
+
+    /** Completes the node's first read barrier. */
+    public void completeBarrier() {
+        var barrier = new BarrierWait(getCore());
+        while (barrier.pollState() == BarrierWait.State.PENDING) {
+            advanceClock(1);
+        }
+    }
+
+    public void setCutOff(boolean isCutOff) {
+        cell.nodes.getFirst().control.isCutOff = isCutOff;
+    }
+
+    /** Commits a new key, which {@link #getCredentials()} returns from then on. */
+    public void rotateKey() {
+        cell.log.revokeKey(0);
+        cell.devices.set(0, cell.createDevice(0, 1));
     }
 
     public void advanceClock(long durationMillis) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
 import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.api.operator.BootstrapNodes;
@@ -35,6 +36,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -118,6 +121,29 @@ class UdpTransportTest {
         cell.startNode(SocketProvider.getDefault());
 
         runDevicesUntil(() -> devices.stream().anyMatch(device -> device.agent.isConnected()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listProviders")
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "Other systems have no address 127.0.0.2")
+    void repliesFromTheAddressThatTheDeviceDialed(SocketProvider provider) throws IOException {
+        cell.directory.writeConfig(cell.config.withNodes(cell.config.nodes().stream()
+                .map(node -> new NodeConfig(
+                        node.id(), node.site(), node.role(), node.host(), "0.0.0.0", "127.0.0.2", node.basePort()))
+                .toList()));
+        NodeConfig node = cell.startNode(provider).context().node();
+        var reply = ByteBuffer.allocate(4);
+
+        for (NodePort port : List.of(NodePort.DEVICE_UDP, NodePort.BACKLOG_UDP)) {
+            for (String host : List.of("127.0.0.2", "127.0.0.1")) {
+                var address = new InetSocketAddress(host, node.getPort(port));
+                // An empty confirmable message, whose answer is a Reset.
+                socket.send(ByteBuffer.wrap(new byte[] {0x40, 0, 0, 9}), address);
+
+                await().atMost(Duration.ofMinutes(1)).until(() -> address.equals(socket.receive(reply.clear())));
+                assertThat(reply.getInt(0)).isEqualTo(0x70000009);
+            }
+        }
     }
 
     private boolean isFullyConfirmed(DeviceObservations observations) {

@@ -43,7 +43,14 @@ final class CoapBacklogWorker {
                 NodeEndpoint.writeRejection(header, writer);
                 output.sendDatagram(writer.getArray(), writer.getLength(), sender, core.getDefaultWriteDeadlineNanos());
             }
-            default -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            default -> {
+                core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+                if (header.needsReset()) {
+                    NodeEndpoint.writeReset(header, writer);
+                    output.sendDatagram(
+                            writer.getArray(), writer.getLength(), sender, core.getDefaultWriteDeadlineNanos());
+                }
+            }
         }
     }
 }

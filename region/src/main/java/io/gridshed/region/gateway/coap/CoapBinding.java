@@ -85,7 +85,9 @@ public final class CoapBinding {
         boolean isUnknown = deviceIndex == DeviceIdTable.NOT_FOUND;
         if (kind == Kind.INVALID || (isUnknown && kind == Kind.RESPONSE)) {
             core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
-            return;
+            if (!header.needsReset()) {
+                return;
+            }
         }
         int shardIndex = isUnknown ? 0 : core.getLayout().getShardIndex(deviceIndex);
         CoapShard coapShard = shards.get(shardIndex);
@@ -97,11 +99,11 @@ public final class CoapBinding {
     }
 
     private void routeBacklogDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
-        if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST) {
+        if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST && !header.needsReset()) {
             core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
-        int workerIndex = core.getBacklogLayout().getShardIndex(header.getDeviceIndex());
+        int workerIndex = header.needsReset() ? 0 : core.getBacklogLayout().getShardIndex(header.getDeviceIndex());
         CoapBacklogWorker worker = backlogWorkers.get(workerIndex);
         core.getBacklogWorkers()
                 .get(workerIndex)

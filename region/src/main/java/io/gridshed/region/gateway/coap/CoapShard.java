@@ -10,6 +10,7 @@ import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.session.ProcessSecret;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.region.gateway.shard.BarrierWait;
 import io.gridshed.region.gateway.shard.DeviceLink;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
@@ -40,9 +41,13 @@ final class CoapShard implements DeviceLink {
 
     /** @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND} */
     void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+        handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ false);
+    }
+
+    private void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender, boolean isAfterBarrier) {
         DatagramHeader.Kind kind = header.parseDatagram(datagram, 0, datagram.length);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
-            sendRejection(sender);
+            handleUnknownSender(datagram, sender);
             return;
         }
         int slot = getCheckedSlot(deviceIndex);
@@ -52,7 +57,12 @@ final class CoapShard implements DeviceLink {
             sendWritten(sender, core.getDefaultWriteDeadlineNanos());
             return;
         }
-        switch (endpoint.verifyDatagram(header, slot)) {
+        int previousNonce = header.isUrgentHandshake() && sessions.hasSession(slot) ? sessions.getServerNonce(slot) : 0;
+        FromDevice message = endpoint.verifyDatagram(header, slot);
+        if (previousNonce != 0 && sessions.getServerNonce(slot) != previousNonce) {
+            core.recordReplacedSession(deviceIndex);
+        }
+        switch (message) {
             case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
             case FromDevice.PushResponse response -> shard.handleConfirmation(deviceIndex, response.confirmation());
             case FromDevice.Upload upload ->
@@ -61,7 +71,14 @@ final class CoapShard implements DeviceLink {
                         sendWritten(sender, writeDeadlineNanos);
                     }
                 });
-            case FromDevice.Rejection.NO_SESSION -> sendRejection(sender);
+            case FromDevice.Rejection.NO_SESSION -> {
+                // The refusal of a new session tells the device that its key is wrong.
+                if (isAfterBarrier || core.hasCaughtUp() || !header.isUrgentHandshake()) {
+                    sendRejection(sender);
+                } else {
+                    repeatAfterBarrier(deviceIndex, datagram, sender);
+                }
+            }
             case FromDevice.Rejection.REPLAY -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_REPLAYED);
             case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
                 core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
@@ -79,6 +96,42 @@ final class CoapShard implements DeviceLink {
     /** Any thread may call this; the value may be out of date. */
     int getSessionCount() {
         return sessions.getSessionCount();
+    }
+
+    /** The device of a hello may be in a log entry that this node has yet to apply. */
+    private void handleUnknownSender(byte[] datagram, InetSocketAddress sender) {
+        if (header.needsReset()) {
+            NodeEndpoint.writeReset(header, writer);
+            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+        } else if (header.getKind() == DatagramHeader.Kind.HELLO) {
+            shard.getDeferredRequests().addRequest(state -> {
+                header.parseDatagram(datagram, 0, datagram.length);
+                if (state == BarrierWait.State.COMPLETED
+                        && core.getRegistry().findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
+                    sendRejection(sender);
+                } else {
+                    sendUnavailable(datagram, sender);
+                }
+            });
+        } else {
+            sendRejection(sender);
+        }
+    }
+
+    private void repeatAfterBarrier(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+        shard.getDeferredRequests().addRequest(state -> {
+            if (state == BarrierWait.State.COMPLETED) {
+                handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ true);
+            } else {
+                sendUnavailable(datagram, sender);
+            }
+        });
+    }
+
+    private void sendUnavailable(byte[] request, InetSocketAddress sender) {
+        header.parseDatagram(request, 0, request.length);
+        NodeEndpoint.writeUnavailable(header, writer);
+        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
     }
 
     private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, InetSocketAddress sender) {

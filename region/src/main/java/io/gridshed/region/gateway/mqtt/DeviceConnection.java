@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.mqtt;
 
+import com.google.protobuf.CodedOutputStream;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadReply;
@@ -51,8 +52,11 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     private static final MqttFixedHeader PUBLISH_HEADER = createHeader(MqttMessageType.PUBLISH);
 
-    /** @param connectionNumber counts the node's connections in the order of their acceptance */
-    record Login(int deviceIndex, int keyGeneration, long connectionNumber, boolean isVersion5) {}
+    /**
+     * @param connectionNumber counts the node's connections in the order of their acceptance
+     * @param maxPacketLength the client's Maximum Packet Size
+     */
+    record Login(int deviceIndex, int keyGeneration, long connectionNumber, boolean isVersion5, long maxPacketLength) {}
 
     private final GatewayCore core;
     private final ConnectionTable table;
@@ -205,6 +209,9 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                             : refusal);
         }
         if (results.contains(MqttReasonCodes.SubAck.GRANTED_QOS_0)) {
+            if (!hasSubscribed && table.findSubscriber(login.deviceIndex()) != null) {
+                core.recordReplacedSession(login.deviceIndex());
+            }
             hasSubscribed = true;
             table.addSubscriber(this);
         }
@@ -240,10 +247,27 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
             return;
         }
+        int packetLength = computePacketLength(publication);
+        if (packetLength > login.maxPacketLength()) {
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            if (!(message instanceof Downlink.ErrorReport)) {
+                publishMessage(
+                        new Downlink.ErrorReport("packet length=" + packetLength + " exceeds your Maximum Packet Size"),
+                        writeDeadlineNanos);
+            }
+            return;
+        }
         writePacket(new MqttPublishMessage(
                 PUBLISH_HEADER,
                 new MqttPublishVariableHeader(publication.topic(), 0),
                 Unpooled.wrappedBuffer(publication.payload())));
+    }
+
+    /** Returns the length of an MQTT 5 PUBLISH packet at QoS 0 without properties. */
+    private static int computePacketLength(Publication publication) {
+        int remainingLength =
+                Short.BYTES + ByteBufUtil.utf8Bytes(publication.topic()) + 1 + publication.payload().length;
+        return 1 + CodedOutputStream.computeUInt32SizeNoTag(remainingLength) + remainingLength;
     }
 
     /** Closes a connection whose device has stopped reading, since a queue would grow and outlive the deadlines. */

@@ -4,6 +4,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.region.gateway.shard.BarrierWait;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import io.netty.channel.ChannelFutureListener;
@@ -11,10 +12,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttIdentifierRejectedException;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +37,18 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     /** Replaces a longer keep alive, and 0, so that the connections of vanished devices end. */
     private static final int MAX_KEEP_ALIVE_SECONDS = 600;
 
+    private static final int BARRIER_POLL_MILLIS = 50;
+
+    /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
+    private static final int MAX_EARLY_PACKET_COUNT = 4;
+
     private final GatewayCore core;
     private final ConnectionTable table;
     private final byte[] deviceSecret;
     private final long connectionNumber;
     private @Nullable Future<?> loginTimeout;
+    private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>(0);
+    private boolean hasConnectPacket;
     private boolean isRefused;
 
     LoginHandler(GatewayCore core, ConnectionTable table, byte[] deviceSecret, long connectionNumber) {
@@ -58,16 +71,35 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         if (loginTimeout != null) {
             loginTimeout.cancel(false);
         }
+        while (!earlyPackets.isEmpty()) {
+            // Without an accepted login, the end of the pipeline releases the packet.
+            context.fireChannelRead(earlyPackets.removeFirst());
+        }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
-        if (!isRefused && message.decoderResult().isSuccess() && message instanceof MqttConnectMessage connect) {
-            handleConnect(context, connect);
+        if (isRefused) {
+            return;
+        }
+        Throwable failure = message.decoderResult().cause();
+        if (hasConnectPacket && earlyPackets.size() < MAX_EARLY_PACKET_COUNT) {
+            earlyPackets.addLast(ReferenceCountUtil.retain(message));
+        } else if (!hasConnectPacket && failure == null && message instanceof MqttConnectMessage connect) {
+            hasConnectPacket = true;
+            if (!core.hasCaughtUp() || !tryAcceptLogin(context, connect)) {
+                decideAfterBarrier(context, connect, new BarrierWait(core));
+            }
         } else {
             isRefused = true;
             core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
-            var _ = context.close();
+            if (failure instanceof MqttUnacceptableProtocolVersionException) {
+                refuseLogin(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+            } else if (failure instanceof MqttIdentifierRejectedException) {
+                refuseLogin(context, MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED);
+            } else {
+                var _ = context.close();
+            }
         }
     }
 
@@ -78,8 +110,40 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         var _ = context.close();
     }
 
-    private void handleConnect(ChannelHandlerContext context, MqttConnectMessage connect) {
-        boolean isVersion5 = connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    /** Clients stop retrying after "bad password", so only a registry that is proven current may refuse a key. */
+    private void decideAfterBarrier(ChannelHandlerContext context, MqttConnectMessage connect, BarrierWait barrier) {
+        if (isRefused || !context.channel().isActive()) {
+            return;
+        }
+        switch (barrier.pollState()) {
+            case PENDING -> {
+                var _ = context.executor()
+                        .schedule(
+                                () -> decideAfterBarrier(context, connect, barrier),
+                                BARRIER_POLL_MILLIS,
+                                TimeUnit.MILLISECONDS);
+            }
+            case TIMED_OUT ->
+                refuseLogin(
+                        context,
+                        isVersion5(connect)
+                                ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5
+                                : MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE);
+            case COMPLETED -> {
+                if (!tryAcceptLogin(context, connect)) {
+                    core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+                    refuseLogin(
+                            context,
+                            isVersion5(connect)
+                                    ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
+                                    : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+                }
+            }
+        }
+    }
+
+    /** Returns false, without an answer, if this node's registry does not have the credentials. */
+    private boolean tryAcceptLogin(ChannelHandlerContext context, MqttConnectMessage connect) {
         DeviceRegistry registry = core.getRegistry();
         String deviceId = connect.payload().userName();
         byte[] password = connect.payload().passwordInBytes();
@@ -89,8 +153,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         if (deviceIndex == DeviceIdTable.NOT_FOUND
                 || !MqttBinding.isPasswordValid(
                         new DeviceKeyDeriver(deviceSecret).deriveKey(deviceId, keyGeneration), password)) {
-            refuseLogin(context, isVersion5);
-            return;
+            return false;
         }
         int requestedSeconds = connect.variableHeader().keepAliveTimeSeconds();
         int keepAliveSeconds =
@@ -99,7 +162,8 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                 core,
                 table,
                 context.channel(),
-                new DeviceConnection.Login(deviceIndex, keyGeneration, connectionNumber, isVersion5),
+                new DeviceConnection.Login(
+                        deviceIndex, keyGeneration, connectionNumber, isVersion5(connect), getMaxPacketLength(connect)),
                 new MqttBinding(deviceId));
         table.addConnection(connection);
         context.channel().closeFuture().addListener(_ -> table.removeConnection(connection));
@@ -107,6 +171,18 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                 .addLast(new IdleStateHandler(keepAliveSeconds * 1500L, 0, 0, TimeUnit.MILLISECONDS), connection);
         var _ = context.writeAndFlush(createAcceptance(connect, keepAliveSeconds));
         context.pipeline().remove(this);
+        return true;
+    }
+
+    private static boolean isVersion5(MqttConnectMessage connect) {
+        return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    }
+
+    private static long getMaxPacketLength(MqttConnectMessage connect) {
+        return connect.variableHeader().properties().getProperty(MqttProperties.MAXIMUM_PACKET_SIZE)
+                        instanceof MqttProperties.IntegerProperty property
+                ? Integer.toUnsignedLong(property.value())
+                : Long.MAX_VALUE;
     }
 
     private MqttMessage createAcceptance(MqttConnectMessage connect, int keepAliveSeconds) {
@@ -128,12 +204,8 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                 .build();
     }
 
-    private void refuseLogin(ChannelHandlerContext context, boolean isVersion5) {
+    private void refuseLogin(ChannelHandlerContext context, MqttConnectReturnCode code) {
         isRefused = true;
-        core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
-        MqttConnectReturnCode code = isVersion5
-                ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
-                : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;
         context.writeAndFlush(MqttMessageBuilders.connAck().returnCode(code).build())
                 .addListener(ChannelFutureListener.CLOSE);
     }

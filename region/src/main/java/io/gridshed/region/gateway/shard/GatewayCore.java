@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's gateway without its transports: the shards, the backlog workers and what they share. Thread-safe.
@@ -22,6 +24,7 @@ import org.roaringbitmap.RoaringBitmap;
  * single thread of a simulation.
  */
 public final class GatewayCore {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayCore.class);
     private static final long DELIVERY_TIMEOUT_MILLIS = ControlTiming.DELIVERY_TIMEOUT.toMillis();
     private static final long DELIVERY_TIMEOUT_NANOS = ControlTiming.DELIVERY_TIMEOUT.toNanos();
     private static final int MAX_AUTOMATIC_SHARD_COUNT = 8;
@@ -122,6 +125,19 @@ public final class GatewayCore {
     /** Returns the monotonic time since the core was created. */
     public long getMonotonicMillis() {
         return (getTimeSource().getMonotonicNanos() - originNanos) / 1_000_000;
+    }
+
+    /** Returns whether a read barrier has completed since the start. Until then the registry may be arbitrarily old. */
+    public boolean hasCaughtUp() {
+        return barriers.getNewestCompleted().number() > 0;
+    }
+
+    /** Counts a session that displaced another. Two units with one key do that to each other without end. */
+    public void recordReplacedSession(int deviceIndex) {
+        counters.incrementCount(GatewayCounter.SESSIONS_REPLACED);
+        if (LOG.isDebugEnabled()) {
+            LOG.debug("A new session of device_id={} replaced its previous one", registry.getDeviceId(deviceIndex));
+        }
     }
 
     /** Notes that a digest of another node has arrived. */

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** What a gateway counts. docs/gateway.md describes each metric. */
 public enum GatewayCounter {
     HANDSHAKES,
+    SESSIONS_REPLACED,
     SYNCS,
     SYNCS_UNAVAILABLE,
     SYNCS_REDIRECTED,

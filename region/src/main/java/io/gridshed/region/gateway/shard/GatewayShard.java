@@ -49,6 +49,7 @@ public final class GatewayShard implements Worker {
     private final PushScheduler pushes;
     private final SyncResponder syncs;
     private final UploadBatcher uploads;
+    private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
     private long holdEndMillis = Long.MIN_VALUE;
     private long nowMillis;
@@ -65,6 +66,11 @@ public final class GatewayShard implements Worker {
         recorder = new ObservationRecorder(core, pushes);
         syncs = new SyncResponder(core, sessions, pushes);
         uploads = new UploadBatcher(core, ReadingSink.Priority.CURRENT);
+        deferredRequests = new DeferredRequests(core);
+    }
+
+    public DeferredRequests getDeferredRequests() {
+        return deferredRequests;
     }
 
     public TaskQueue getConfirmationQueue() {
@@ -97,6 +103,10 @@ public final class GatewayShard implements Worker {
         urgentQueue.advanceTo(nowMillis);
         applyShadowChanges();
         recorder.publishDigestIfDue(nowMillis);
+        if (!core.hasCaughtUp()) {
+            core.getBarriers().requestSyncBarrier();
+        }
+        deferredRequests.runDueHandlers();
         boolean hadReplies = syncs.sendReplies(nowMillis);
         boolean hadUrgentRequests = urgentQueue.runTasks();
         return runNextBatch(hadUrgentRequests) || hadReplies || hadUrgentRequests;
@@ -171,7 +181,9 @@ public final class GatewayShard implements Worker {
     private void recordOptOutState(int deviceIndex, DeviceStatus status) {
         if (status.optOutCounter() > 0) {
             sessions.recordOptOutState(core.getLayout().getSlot(deviceIndex), status);
-            if (status.optOutCounter() > core.getRegistry().getOptOutCounter(deviceIndex)) {
+            // Before the catch-up, the key may be a revoked one. The device repeats its counter in every status.
+            if (core.hasCaughtUp()
+                    && status.optOutCounter() > core.getRegistry().getOptOutCounter(deviceIndex)) {
                 core.getControl().submitLocalOptOut(deviceIndex, status.optOutCounter(), status.isOptedOut());
             }
         }

@@ -48,7 +48,9 @@ final class UploadBatcher {
         }
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
-        if (rejection != UploadRejection.NONE && !core.getControl().isClockValid()) {
+        // A node that has not caught up may have authenticated a revoked key.
+        if (!core.hasCaughtUp()
+                || (rejection != UploadRejection.NONE && !core.getControl().isClockValid())) {
             sendOutcome(upload, false, nowMillis);
             return;
         }

@@ -4,6 +4,7 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.region.gateway.coap.DatagramInput;
 import io.gridshed.region.gateway.coap.DatagramOutput;
+import io.gridshed.region.gateway.coap.RoutedAddress;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import io.gridshed.region.gateway.shard.GatewayCounters;
 import io.gridshed.region.gateway.shard.Worker;
@@ -22,13 +23,13 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One UDP socket of a port. It gathers outgoing datagrams into one system call. One thread uses it. */
+/** One UDP socket of a port for each local address. It gathers outgoing datagrams into one system call. One thread uses it. */
 final class UdpSocket implements DatagramOutput {
     private static final Logger LOG = LoggerFactory.getLogger(UdpSocket.class);
 
     private record PendingDatagram(int offset, int length, InetSocketAddress destination, long writeDeadlineNanos) {}
 
-    private final DatagramChannel channel;
+    private final List<DatagramChannel> channels;
     private final TimeSource timeSource;
     private final GatewayCounters counters;
     private final List<PendingDatagram> pendingDatagrams = new ArrayList<>();
@@ -36,14 +37,15 @@ final class UdpSocket implements DatagramOutput {
     private int pendingLength;
     private long receivedCount;
 
-    UdpSocket(DatagramChannel channel, TimeSource timeSource, GatewayCounters counters) {
-        this.channel = channel;
+    UdpSocket(List<DatagramChannel> channels, TimeSource timeSource, GatewayCounters counters) {
+        this.channels = channels;
         this.timeSource = timeSource;
         this.counters = counters;
     }
 
-    /** Binds the socket. Called on the thread of {@code eventLoop}, which must run for the result to complete. */
-    ChannelFuture bindSocket(EventLoop eventLoop, InetSocketAddress address, DatagramInput input) {
+    /** Binds one channel. Called on the thread of {@code eventLoop}, which must run for the result to complete. */
+    ChannelFuture bindChannel(int localIndex, EventLoop eventLoop, InetSocketAddress address, DatagramInput input) {
+        DatagramChannel channel = channels.get(localIndex);
         channel.pipeline().addLast(new SimpleChannelInboundHandler<DatagramPacket>() {
             @Override
             protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
@@ -51,7 +53,12 @@ final class UdpSocket implements DatagramOutput {
                 if (packet.content().readableBytes() > Coap.MAX_DATAGRAM_LENGTH) {
                     counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
                 } else {
-                    input.receiveDatagram(ByteBufUtil.getBytes(packet.content()), packet.sender());
+                    InetSocketAddress sender = packet.sender();
+                    input.receiveDatagram(
+                            ByteBufUtil.getBytes(packet.content()),
+                            localIndex == 0
+                                    ? sender
+                                    : new RoutedAddress(sender.getAddress(), sender.getPort(), localIndex));
                 }
             }
 
@@ -89,12 +96,18 @@ final class UdpSocket implements DatagramOutput {
         if (pendingDatagrams.isEmpty()) {
             return;
         }
-        ByteBuf buffer = channel.alloc().directBuffer(pendingLength).writeBytes(pendingBytes, 0, pendingLength);
-        // While the kernel's buffer is full, Netty would queue without bound and without regard to the deadlines.
-        boolean isWritable = channel.isWritable();
+        ByteBuf buffer =
+                channels.getFirst().alloc().directBuffer(pendingLength).writeBytes(pendingBytes, 0, pendingLength);
+        int writtenChannelMask = 0;
         long nowNanos = timeSource.getMonotonicNanos();
         for (PendingDatagram datagram : pendingDatagrams) {
+            int localIndex = RoutedAddress.getLocalIndex(datagram.destination());
+            DatagramChannel channel = channels.get(localIndex);
+            // While the kernel's buffer is full, Netty would queue without bound and without regard to the deadlines.
+            // Only the state before this batch counts, since any unflushed write makes a channel unwritable.
+            boolean isWritable = (writtenChannelMask & 1 << localIndex) != 0 || channel.isWritable();
             if (isWritable && nowNanos - datagram.writeDeadlineNanos() < 0) {
+                writtenChannelMask |= 1 << localIndex;
                 var packet = new DatagramPacket(
                         buffer.retainedSlice(datagram.offset(), datagram.length()), datagram.destination());
                 var _ = channel.write(packet, channel.voidPromise());
@@ -102,7 +115,9 @@ final class UdpSocket implements DatagramOutput {
                 counters.incrementCount(GatewayCounter.WRITES_DROPPED);
             }
         }
-        channel.flush();
+        for (int mask = writtenChannelMask; mask != 0; mask &= mask - 1) {
+            channels.get(Integer.numberOfTrailingZeros(mask)).flush();
+        }
         buffer.release();
         pendingDatagrams.clear();
         pendingLength = 0;

@@ -6,11 +6,13 @@ import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.Worker;
 import io.netty.channel.socket.DatagramChannel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,22 +29,23 @@ public final class UdpTransport implements AutoCloseable {
     private final CoapBinding binding;
     private final List<WorkerThread> threads = new ArrayList<>();
 
-    private UdpTransport(GatewayCore core, byte[] deviceSecret, SocketProvider provider) {
+    private UdpTransport(GatewayCore core, byte[] deviceSecret, SocketProvider provider, int hostCount) {
         this.provider = provider;
-        deviceSockets = createSockets(core, provider, core.getShards().size());
-        backlogSockets = createSockets(core, provider, core.getBacklogWorkers().size());
+        deviceSockets = createSockets(core, provider, core.getShards().size(), hostCount);
+        backlogSockets = createSockets(core, provider, core.getBacklogWorkers().size(), hostCount);
         binding = new CoapBinding(core, deviceSecret, new SecureRandom(), deviceSockets::get, backlogSockets::get);
     }
 
-    /** Binds both ports and starts driving the workers of {@code core}, which other transports rely on too. */
+    /** Binds both ports on each of {@code hosts} and starts driving the workers of {@code core}, which other transports rely on too. */
     public static UdpTransport startTransport(
             GatewayCore core,
             byte[] deviceSecret,
-            InetSocketAddress deviceAddress,
-            InetSocketAddress backlogAddress,
+            List<InetAddress> hosts,
+            int devicePort,
+            int backlogPort,
             SocketProvider provider)
             throws IOException {
-        var transport = new UdpTransport(core, deviceSecret, provider);
+        var transport = new UdpTransport(core, deviceSecret, provider, hosts.size());
         CoapBinding binding = transport.binding;
         int pollIntervalMillis = core.getSettings().pollIntervalMs();
         try {
@@ -51,14 +54,14 @@ public final class UdpTransport implements AutoCloseable {
                     core.getShards(),
                     transport.deviceSockets,
                     binding::createDeviceInput,
-                    deviceAddress,
+                    createAddresses(hosts, devicePort),
                     pollIntervalMillis);
             transport.startThreads(
                     "gateway-backlog-",
                     core.getBacklogWorkers(),
                     transport.backlogSockets,
                     binding::createBacklogInput,
-                    backlogAddress,
+                    createAddresses(hosts, backlogPort),
                     BACKLOG_POLL_FACTOR * pollIntervalMillis);
         } catch (IOException e) {
             transport.close();
@@ -82,7 +85,7 @@ public final class UdpTransport implements AutoCloseable {
             List<? extends Worker> workers,
             List<UdpSocket> sockets,
             Supplier<DatagramInput> inputs,
-            InetSocketAddress address,
+            List<InetSocketAddress> addresses,
             int pollIntervalMillis)
             throws IOException {
         for (int index = 0; index < workers.size(); index++) {
@@ -91,7 +94,7 @@ public final class UdpTransport implements AutoCloseable {
                     workers.get(index),
                     sockets.get(index),
                     inputs.get(),
-                    address,
+                    addresses,
                     provider,
                     pollIntervalMillis);
             threads.add(thread);
@@ -99,18 +102,26 @@ public final class UdpTransport implements AutoCloseable {
         }
     }
 
-    private static List<UdpSocket> createSockets(GatewayCore core, SocketProvider provider, int socketCount) {
+    private static List<InetSocketAddress> createAddresses(List<InetAddress> hosts, int port) {
+        return hosts.stream().map(host -> new InetSocketAddress(host, port)).toList();
+    }
+
+    private static List<UdpSocket> createSockets(
+            GatewayCore core, SocketProvider provider, int socketCount, int hostCount) {
         List<UdpSocket> sockets = new ArrayList<>();
         for (int index = 0; index < socketCount; index++) {
-            DatagramChannel channel = provider.createDatagramChannel(socketCount > 1);
-            int bufferBytes = channel.config().getReceiveBufferSize();
+            List<DatagramChannel> channels = Stream.generate(
+                            () -> provider.createDatagramChannel(socketCount * hostCount > 1))
+                    .limit(hostCount)
+                    .toList();
+            int bufferBytes = channels.getFirst().config().getReceiveBufferSize();
             if (index == 0 && bufferBytes < SocketProvider.SOCKET_BUFFER_BYTES) {
                 LOG.info(
                         "UDP receive buffers hold {} bytes; set net.core.rmem_max={} to lose fewer datagrams in a burst",
                         bufferBytes,
                         SocketProvider.SOCKET_BUFFER_BYTES);
             }
-            sockets.add(new UdpSocket(channel, core.getTimeSource(), core.getCounters()));
+            sockets.add(new UdpSocket(channels, core.getTimeSource(), core.getCounters()));
         }
         return sockets;
     }

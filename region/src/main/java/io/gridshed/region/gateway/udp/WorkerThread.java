@@ -10,6 +10,8 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -30,11 +32,11 @@ final class WorkerThread implements AutoCloseable {
 
     private final Worker worker;
     private final UdpSocket socket;
-    private final InetSocketAddress address;
+    private final List<InetSocketAddress> addresses;
     private final long pollIntervalNanos;
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
-    private final CompletableFuture<ChannelFuture> finishedBinding = new CompletableFuture<>();
+    private final CompletableFuture<Optional<IOException>> bindFailure = new CompletableFuture<>();
     private volatile boolean isClosed;
 
     WorkerThread(
@@ -42,12 +44,12 @@ final class WorkerThread implements AutoCloseable {
             Worker worker,
             UdpSocket socket,
             DatagramInput input,
-            InetSocketAddress address,
+            List<InetSocketAddress> addresses,
             SocketProvider provider,
             int pollIntervalMillis) {
         this.worker = worker;
         this.socket = socket;
-        this.address = address;
+        this.addresses = addresses;
         pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(pollIntervalMillis);
         thread = new FastThreadLocalThread(() -> serveSocket(input), name);
         thread.setDaemon(true);
@@ -58,9 +60,9 @@ final class WorkerThread implements AutoCloseable {
     /** Starts the thread, and returns once its socket is bound. */
     void startThread() throws IOException {
         thread.start();
-        ChannelFuture binding = finishedBinding.join();
-        if (!binding.isSuccess()) {
-            throw new IOException("Cannot bind UDP address=" + address + ": " + binding.cause(), binding.cause());
+        Optional<IOException> failure = bindFailure.join();
+        if (failure.isPresent()) {
+            throw failure.get();
         }
     }
 
@@ -70,14 +72,26 @@ final class WorkerThread implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void serveSocket(DatagramInput input) {
-        ChannelFuture binding = socket.bindSocket(eventLoop, address, input);
-        while (!binding.isDone()) {
-            eventLoop.runNow();
+    private Optional<IOException> bindChannels(DatagramInput input) {
+        for (int localIndex = 0; localIndex < addresses.size(); localIndex++) {
+            InetSocketAddress address = addresses.get(localIndex);
+            ChannelFuture binding = socket.bindChannel(localIndex, eventLoop, address, input);
+            while (!binding.isDone()) {
+                eventLoop.runNow();
+            }
+            if (!binding.isSuccess()) {
+                return Optional.of(new IOException(
+                        "Cannot bind UDP address=" + address + ": " + binding.cause(), binding.cause()));
+            }
         }
+        return Optional.empty();
+    }
+
+    private void serveSocket(DatagramInput input) {
+        Optional<IOException> failure = bindChannels(input);
         ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
-        finishedBinding.complete(binding);
-        while (binding.isSuccess() && !isClosed) {
+        bindFailure.complete(failure);
+        while (failure.isEmpty() && !isClosed) {
             runPass();
         }
         var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);

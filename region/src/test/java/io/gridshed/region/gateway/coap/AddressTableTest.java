@@ -8,6 +8,15 @@ import org.junit.jupiter.api.Test;
 
 class AddressTableTest {
     @Test
+    void keepsTheLocalIndexForPushes() {
+        var table = new AddressTable();
+
+        table.setAddress(0, new RoutedAddress(InetAddress.getLoopbackAddress(), 5683, 3));
+
+        assertThat(RoutedAddress.getLocalIndex(table.getAddress(0))).isEqualTo(3);
+    }
+
+    @Test
     void keepsAddressesOfBothFamiliesWhileGrowing() {
         var table = new AddressTable();
         var ipv6 = new InetSocketAddress(InetAddress.ofLiteral("2001:db8::ff:1"), 65_535);

@@ -27,6 +27,7 @@ class ConnectionLimitsTest {
 
     @BeforeEach
     void acceptConnection() {
+        gateway.completeBarrier();
         channel.freezeTime();
         channel.pipeline()
                 .addLast(new LoginHandler(gateway.getCore(), new ConnectionTable(), gateway.getDeviceSecret(), 1));

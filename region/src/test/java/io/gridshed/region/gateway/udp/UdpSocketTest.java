@@ -11,6 +11,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,7 @@ class UdpSocketTest {
     void dropsDatagramWhoseWriteDeadlineHasPassed() throws IOException {
         SocketProvider provider = SocketProvider.getDefault();
         var counters = new GatewayCounters();
-        var socket = new UdpSocket(provider.createDatagramChannel(false), SystemTimeSource.INSTANCE, counters);
+        var socket = new UdpSocket(List.of(provider.createDatagramChannel(false)), SystemTimeSource.INSTANCE, counters);
         var hasSent = new AtomicBoolean();
         try (var device = new DatagramSocket(ANY_PORT)) {
             var destination = (InetSocketAddress) device.getLocalSocketAddress();
@@ -34,7 +35,7 @@ class UdpSocketTest {
                 return false;
             };
             var received = new DatagramPacket(new byte[1], 1);
-            try (var thread = new WorkerThread("test", worker, socket, (_, _) -> {}, ANY_PORT, provider, 0)) {
+            try (var thread = new WorkerThread("test", worker, socket, (_, _) -> {}, List.of(ANY_PORT), provider, 0)) {
                 thread.startThread();
                 device.setSoTimeout(60_000);
                 device.receive(received);
