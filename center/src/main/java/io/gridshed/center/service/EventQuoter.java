@@ -34,11 +34,14 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
 public final class EventQuoter {
@@ -71,7 +74,7 @@ public final class EventQuoter {
         RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
         CreateEvent.Builder creation = operation
                 .getCreateEventBuilder()
-                .setEvent(draft)
+                .setEvent(addQuotes(draft, quotes))
                 .putAllCapacityWatts(Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts))
                 .addAllUnreachableRegions(quotes.unreachableRegions());
         if (!Boolean.TRUE.equals(request.confirm())) {
@@ -95,7 +98,7 @@ public final class EventQuoter {
         quotes.byRegion()
                 .forEach((region, quote) ->
                         regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
-        double initialWatts = capacities.values().stream().reduce(0.0, Double::sum);
+        EventRecord quoted = addQuotes(draft, quotes);
         double sustainedWatts = quotes.byRegion().values().stream()
                 .mapToDouble(CapacityQuote::getSustainedCapacityWatts)
                 .sum();
@@ -105,16 +108,39 @@ public final class EventQuoter {
                 Instant.ofEpochMilli(draft.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(draft)),
                 RegionViews.toMegawatts(sustainedWatts),
-                regions.stream().anyMatch(region -> region.unmeasuredFraction() > MAX_UNMEASURED_FRACTION)
-                        ? "No earlier event has measured part of this forecast, so the capacity may be off by half."
-                        : null,
+                findCapacityCaveat(quoted, regions),
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
                 quotes.unreachableRegions(),
-                EventGuards.findWarnings(
-                        draft.toBuilder().setQuotedCapacityWatts(initialWatts).build(), getGuardLimits()));
+                EventGuards.findWarnings(quoted, getGuardLimits()));
+    }
+
+    private static EventRecord addQuotes(EventRecord draft, RegionLinks.Answers<CapacityQuote> quotes) {
+        Collection<CapacityQuote> answers = quotes.byRegion().values();
+        return draft.toBuilder()
+                .setQuotedCapacityWatts(answers.stream()
+                        .mapToDouble(CapacityQuote::getCapacityWatts)
+                        .sum())
+                .setUnreportedRatedWatts(answers.stream()
+                        .mapToDouble(CapacityQuote::getUnreportedRatedWatts)
+                        .sum())
+                .build();
+    }
+
+    private static @Nullable String findCapacityCaveat(EventRecord quoted, List<EventPreview.Region> regions) {
+        List<String> caveats = new ArrayList<>();
+        if (quoted.getUnreportedRatedWatts() > MAX_UNMEASURED_FRACTION * quoted.getQuotedCapacityWatts()) {
+            caveats.add(String.format(
+                    Locale.ROOT,
+                    "The capacity omits devices rated at %.3f MW that have not reported since their region started. They join the event when they do.",
+                    RegionViews.toMegawatts(quoted.getUnreportedRatedWatts())));
+        }
+        if (regions.stream().anyMatch(region -> region.unmeasuredFraction() > MAX_UNMEASURED_FRACTION)) {
+            caveats.add("No earlier event has measured part of this forecast, so the capacity may be off by half.");
+        }
+        return Strings.emptyToNull(String.join(" ", caveats));
     }
 
     public GuardLimits getGuardLimits() {

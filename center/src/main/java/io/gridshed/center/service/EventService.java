@@ -63,6 +63,7 @@ public final class EventService {
         Checks.checkName("event_id", eventId);
         AmendEvent.Builder amendment = AmendEvent.newBuilder().setEventId(eventId);
         Optional.ofNullable(request.targetMw()).map(RegionViews::toWatts).ifPresent(amendment::setTargetWatts);
+        Optional.ofNullable(request.start()).map(Instant::toEpochMilli).ifPresent(amendment::setStartMillis);
         Optional.ofNullable(request.end()).map(Instant::toEpochMilli).ifPresent(amendment::setEndMillis);
         Optional.ofNullable(request.restoreWindowS())
                 .ifPresent(seconds -> amendment.setRestoreWindowMillis(seconds * 1000));

@@ -70,13 +70,20 @@ public final class EventCommand {
         }
     }
 
-    @Command(name = "amend", description = "Change the target, end or restore window of an event.")
+    @Command(name = "amend", description = "Change the target, start, end or restore window of an event.")
     static final class Amend extends ChangeCommand {
         @Parameters(paramLabel = "EVENT_ID")
         private String eventId = "";
 
         @Option(names = "--target-mw", paramLabel = "MW", description = "The new target.")
         private @Nullable Double targetMw;
+
+        @Option(
+                names = "--start",
+                paramLabel = "TIME",
+                converter = Converters.Time.class,
+                description = "The new start of an event that has not begun. The end does not move with it.")
+        private @Nullable Instant start;
 
         @Option(names = "--end", paramLabel = "TIME", converter = Converters.Time.class, description = "The new end.")
         private @Nullable Instant end;
@@ -94,7 +101,7 @@ public final class EventCommand {
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
             return client.amendEvent(
-                    idempotencyKey, eventId, new AmendRequest(targetMw, end, restoreWindowS, isConfirmed));
+                    idempotencyKey, eventId, new AmendRequest(targetMw, start, end, restoreWindowS, isConfirmed));
         }
     }
 

@@ -20,7 +20,8 @@ public final class EventGuards {
     }
 
     static Optional<String> checkTarget(EventRecord event, GuardLimits limits) {
-        if (event.getTargetWatts() <= limits.getMaxCapacityFactor() * event.getQuotedCapacityWatts()) {
+        if (event.getTargetWatts()
+                <= limits.getMaxCapacityFactor() * (event.getQuotedCapacityWatts() + event.getUnreportedRatedWatts())) {
             return Optional.empty();
         }
         return Optional.of(String.format(

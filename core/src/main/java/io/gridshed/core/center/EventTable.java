@@ -29,6 +29,10 @@ import java.util.function.UnaryOperator;
 public final class EventTable {
     public static final long MAX_DURATION_MILLIS = Duration.ofDays(7).toMillis();
 
+    /** An amended start up to this far in the past means now. An earlier one is more likely a typing error. */
+    private static final long MAX_AMENDED_START_AGE_MILLIS =
+            Duration.ofMinutes(1).toMillis();
+
     /** Cancel-all includes events this long past their hard end, so that an error of the center's clock omits none. */
     private static final long CLOCK_ERROR_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -183,6 +187,13 @@ public final class EventTable {
         if (request.hasTargetWatts()) {
             event.setTargetWatts(request.getTargetWatts());
         }
+        if (request.hasStartMillis() && request.getStartMillis() != current.getStartMillis()) {
+            Optional<String> startError = findStartError(current, request.getStartMillis(), nowMillis);
+            if (startError.isPresent()) {
+                return Decisions.refuseAsConflict(startError.get());
+            }
+            event.setStartMillis(Math.max(request.getStartMillis(), nowMillis));
+        }
         if (request.hasEndMillis()) {
             event.setEndMillis(request.getEndMillis());
         }
@@ -298,6 +309,19 @@ public final class EventTable {
         return event;
     }
 
+    private static Optional<String> findStartError(EventRecord current, long startMillis, long nowMillis) {
+        long beginMillis = current.getStartMillis() - current.getRampInMillis();
+        if (beginMillis <= nowMillis) {
+            return Optional.of("Cannot amend the start of event_id=%s: it began at %s"
+                    .formatted(current.getEventId(), Instant.ofEpochMilli(beginMillis)));
+        }
+        if (startMillis < nowMillis - MAX_AMENDED_START_AGE_MILLIS) {
+            return Optional.of("start=%s is before the present time (%s)"
+                    .formatted(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(nowMillis)));
+        }
+        return Optional.empty();
+    }
+
     /** Guards only the values that the amend raises, so that reducing a confirmed event needs no confirmation. */
     private static Optional<Decision> checkAmendment(
             AmendEvent request, EventRecord current, EventRecord amended, long nowMillis) {
@@ -309,7 +333,7 @@ public final class EventTable {
         if (amended.getTargetWatts() > current.getTargetWatts()) {
             EventGuards.checkTarget(amended, request.getGuardLimits()).ifPresent(warnings::add);
         }
-        if (amended.getEndMillis() > current.getEndMillis()) {
+        if (amended.getEndMillis() - amended.getStartMillis() > current.getEndMillis() - current.getStartMillis()) {
             EventGuards.checkDuration(amended, request.getGuardLimits()).ifPresent(warnings::add);
         }
         return warnings.isEmpty() ? Optional.empty() : Optional.of(EventGuards.requireConfirmation(warnings));

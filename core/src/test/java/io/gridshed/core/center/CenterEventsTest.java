@@ -239,6 +239,48 @@ class CenterEventsTest {
         assertThatThrownBy(() -> restored.restoreRecord(changed.build())).hasMessageContaining("sequence=1 is corrupt");
     }
 
+    @Test
+    void countsUnreportedDevicesInTheCapacityGuard() {
+        CreateEvent.Builder creation = createEvent(100_000);
+        assertThat(submitCreation(creation).hasRefusal()).isTrue();
+
+        creation.getEventBuilder().setUnreportedRatedWatts(100_000);
+
+        assertThat(submitCreation(creation).hasRefusal()).isFalse();
+        assertThat(amendTarget(10_000_000).hasRefusal()).isTrue();
+    }
+
+    @Test
+    void amendsTheStartUntilTheEventBegins() {
+        long startMillis = center.nowMillis + HOUR_MILLIS / 2;
+        CreateEvent.Builder creation = createEvent(200);
+        creation.getEventBuilder()
+                .setStartMillis(center.nowMillis + HOUR_MILLIS / 4)
+                .setRampInMillis(60_000);
+        submitCreation(creation);
+
+        assertThat(amendStart(center.nowMillis + HOUR_MILLIS).getRefusal().toString())
+                .contains("must be after the start");
+        assertThat(amendStart(center.nowMillis - HOUR_MILLIS / 2).getRefusal().toString())
+                .contains("before the present time");
+        assertThat(amendStart(startMillis).hasRefusal()).isFalse();
+        center.deliverEvents("north", "south");
+        assertThat(center.getCell("north")
+                        .findEvent("E1")
+                        .orElseThrow()
+                        .getSpec()
+                        .getStartMillis())
+                .isEqualTo(startMillis);
+
+        center.nowMillis = startMillis - 60_000;
+        assertThat(amendStart(startMillis + 1000).getRefusal().toString()).contains("it began at");
+    }
+
+    private Decision amendStart(long startMillis) {
+        return center.submitRequest(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setStartMillis(startMillis)));
+    }
+
     private CreateEvent.Builder createEvent(long targetWatts) {
         return CreateEvent.newBuilder()
                 .setEvent(EventRecord.newBuilder()
