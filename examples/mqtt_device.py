@@ -7,7 +7,9 @@ import logging
 import math
 import os
 import random
+import threading
 import time
+from concurrent.futures import Future, wait
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -171,7 +173,17 @@ class Heater:
             if not first_ms <= reading["start_ms"] < end_ms
         ]
         self.state.save_to(self.state_file)
-        logging.info("stored %d readings from %d", count, first_ms)
+
+    def apply_upload_reply(self, reply: Message) -> bool:
+        """Returns whether the reply removed readings from the buffer."""
+        first_ms, count = reply["first_interval_start_ms"], reply["stored_count"]
+        if reply.get("rejection") in ("expired", "off_grid"):
+            count = reply["rejected_count"]
+            logging.warning("deleted %d readings as %s", count, reply["rejection"])
+        else:
+            logging.info("stored %d readings from %d", count, first_ms)
+        self.delete_readings(first_ms, count)
+        return bool(count)
 
 
 class Connection:
@@ -199,18 +211,39 @@ class Connection:
         self.nodes: list[str] = []
         self.retry_after_ms = 0
 
-    def run_until_failure(self, address: str) -> None:
+    def connect_to(self, address: str) -> None:
+        """Enforces the lease while another thread blocks in DNS, TCP and TLS."""
         host, ports = address.rsplit(":", 1)
-        self.client.connect(host.strip("[]"), int(ports.split("/")[2]))
+        port = int(ports.split("/")[2])
+        outcome: Future[int] = Future()
+
+        def open_socket() -> None:
+            try:
+                outcome.set_result(self.client.connect(host.strip("[]"), port))
+            except OSError as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=open_socket, daemon=True).start()
+        while wait([outcome], timeout=0.1).not_done:
+            self.heater.advance_time()
+            self.check_reply_timeout()
+        outcome.result()
+
+    def check_reply_timeout(self) -> None:
+        sent_ms = self.sync_sent_ms
+        if sent_ms is not None and get_uptime_ms() >= sent_ms + REPLY_TIMEOUT_MS:
+            raise TimeoutError(f"no reply within {REPLY_TIMEOUT_MS} ms")
+
+    def run_until_failure(self, address: str) -> None:
+        self.connect_to(address)
         while self.client.loop(timeout=0.1) == mqtt.MQTT_ERR_SUCCESS:
             next_start_ms = self.heater.state.next_interval_start_ms
             self.heater.advance_time()
             now_ms = get_uptime_ms()
             has_new_reading = self.heater.state.next_interval_start_ms != next_start_ms
-            if self.sync_sent_ms is not None:
-                if now_ms >= self.sync_sent_ms + REPLY_TIMEOUT_MS:
-                    raise TimeoutError(f"no reply within {REPLY_TIMEOUT_MS} ms")
-            elif now_ms >= self.sync_due_ms or has_new_reading:
+            is_sync_due = now_ms >= self.sync_due_ms or has_new_reading
+            self.check_reply_timeout()
+            if is_sync_due and self.sync_sent_ms is None:
                 self.send_sync()
             if now_ms >= max(self.upload_due_ms, self.upload_timeout_at_ms):
                 self.upload_due_ms = math.inf
@@ -236,11 +269,10 @@ class Connection:
             if is_sync_due and self.heater.state.index != message["index"]:
                 self.sync_due_ms = 0
         elif topic == "down/readings":
-            self.heater.delete_readings(
-                message["first_interval_start_ms"], message["stored_count"]
-            )
             self.upload_timeout_at_ms = 0
-            self.schedule_upload(message)
+            # Without progress or a delay, the next attempt follows the next sync.
+            if self.heater.apply_upload_reply(message) or message["credit_delay_ms"]:
+                self.schedule_upload(message)
         elif topic == "down/sync" and message["request_id"] == self.request_id:
             self.handle_sync_reply(message)
         elif topic == "down/error":
@@ -292,7 +324,8 @@ def run_device(heater: Heater, credentials: Message, ca_file: str) -> None:
             logging.warning("the connection to %s failed: %s", address, error)
         nodes = connection.nodes or nodes
         has_synced = heater.clock_sample != previous_sample
-        backoff_ms = 500 if has_synced else min(2 * backoff_ms, 20_000)
+        max_backoff_ms = 5_000 if heater.curtailment else 20_000
+        backoff_ms = 500 if has_synced else min(2 * backoff_ms, max_backoff_ms)
         delay_ms = max(connection.retry_after_ms, random.uniform(0.5, 1) * backoff_ms)
         reconnect_at_ms = get_uptime_ms() + delay_ms
         while get_uptime_ms() < reconnect_at_ms:

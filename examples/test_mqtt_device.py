@@ -1,11 +1,13 @@
 """Tests the example's rules for commands and the lease, on a manual clock."""
 
+import math
 import tempfile
+import threading
 import unittest
 from pathlib import Path
 from unittest import mock
 
-from mqtt_device import Heater, Message
+from mqtt_device import Connection, Heater, Message
 
 REGION_TIME_MS = 1_800_000_000_000
 
@@ -61,6 +63,38 @@ class HeaterTest(unittest.TestCase):
         self.boot_heater()
         self.heater.apply_command(create_command(8))
         self.assertFalse(self.heater.is_curtailing)
+
+    def create_connection(self) -> Connection:
+        self.enterContext(mock.patch("mqtt_device.mqtt.Client"))
+        return Connection(self.heater, {"device_id": "d", "key": "00"}, "ca.pem")
+
+    def test_ends_the_lease_while_a_connection_attempt_blocks(self) -> None:
+        self.heater.apply_command(create_command(8))
+        connection = self.create_connection()
+        test_end = threading.Event()
+        self.addCleanup(test_end.set)
+        connection.client.connect.side_effect = lambda *_: test_end.wait(60)
+        self.uptime_ms = 600_000
+
+        with self.assertRaises(TimeoutError):
+            connection.run_until_failure("node:1/2/3")
+        self.assertFalse(self.heater.is_curtailing)
+
+    def test_deletes_expired_readings_and_postpones_future_ones(self) -> None:
+        self.heater.state.readings = [{"start_ms": 0}, {"start_ms": REGION_TIME_MS}]
+        connection = self.create_connection()
+        for start_ms, rejection in [(0, "expired"), (REGION_TIME_MS, "future")]:
+            connection.upload_due_ms = math.inf
+            reply = {
+                "first_interval_start_ms": start_ms,
+                "stored_count": 0,
+                "credit_delay_ms": 0,
+                "rejection": rejection,
+                "rejected_count": 1,
+            }
+            connection.handle_message("down/readings", reply)
+            self.assertEqual(self.heater.state.readings, [{"start_ms": REGION_TIME_MS}])
+            self.assertEqual(connection.upload_due_ms == 0, rejection == "expired")
 
     def test_records_only_whole_intervals(self) -> None:
         for self.uptime_ms in range(0, 800_000, 1000):

@@ -82,7 +82,17 @@ public final class Main {
         // gRPC logs through java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
-        System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+        try {
+            System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+        } catch (UnsatisfiedLinkError e) {
+            System.err.printf(
+                    "gridshed: cannot load a native library: %s%nIt is extracted to java.io.tmpdir=%s. If that is mounted"
+                            + " noexec, add -Djava.io.tmpdir=DIRECTORY to GRIDSHED_JAVA_OPTIONS and"
+                            + " GRIDSHED_SERVER_JAVA_OPTIONS.%n",
+                    String.valueOf(e.getMessage()).lines().findFirst().orElse(""),
+                    System.getProperty("java.io.tmpdir"));
+            System.exit(ExitStatus.FAILURE);
+        }
     }
 
     public static CommandLine createCommandLine() {

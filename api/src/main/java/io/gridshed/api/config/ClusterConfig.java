@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -62,6 +64,9 @@ public record ClusterConfig(
                     SETTINGS_SECTIONS);
         }
         checkTopology(regions, nodes);
+        for (RegionConfig region : regions) {
+            var _ = createNodeList(nodes, region.name());
+        }
     }
 
     @JsonIgnore
@@ -142,6 +147,26 @@ public record ClusterConfig(
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {
         return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings);
+    }
+
+    /** Returns the addresses at which devices reach those of {@code nodes} that belong to {@code region}. */
+    public static NodeList createNodeList(List<NodeConfig> nodes, String region) {
+        List<NodeAddress> addresses = nodes.stream()
+                .filter(node -> node.site().equals(region))
+                .map(node -> new NodeAddress(
+                        node.publicHost(),
+                        node.getPort(NodePort.DEVICE_UDP),
+                        node.getPort(NodePort.BACKLOG_UDP),
+                        node.getPort(NodePort.MQTT)))
+                .toList();
+        try {
+            return new NodeList(addresses);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "region %s: its node list must fit one datagram, but %s; use shorter public_host values or fewer nodes"
+                            .formatted(region, e.getMessage()),
+                    e);
+        }
     }
 
     static void checkName(String key, @Nullable String value) {

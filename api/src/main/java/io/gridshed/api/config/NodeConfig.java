@@ -3,6 +3,8 @@ package io.gridshed.api.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
@@ -30,6 +32,9 @@ public record NodeConfig(
                 host != null && bindHost != null && publicHost != null,
                 "node %s: host, bind_host and public_host are required",
                 id);
+        host = parseHost(id, "host", host);
+        bindHost = parseHost(id, "bind_host", bindHost);
+        publicHost = parseHost(id, "public_host", publicHost);
         checkArgument(
                 basePort >= 1 && basePort + NodePort.COUNT <= 65_536,
                 "node %s: base_port=%s must leave %s ports below 65536",
@@ -59,6 +64,20 @@ public record NodeConfig(
     /** Returns the base address of the node's operator API. */
     @JsonIgnore
     public URI getOperatorUri() {
-        return URI.create("https://" + publicHost + ":" + getPort(NodePort.HTTPS));
+        return URI.create("https://" + HostAndPort.fromParts(publicHost, getPort(NodePort.HTTPS)));
+    }
+
+    /** Returns {@code value} without the brackets of an IPv6 address. */
+    private static String parseHost(String nodeId, String key, String value) {
+        if (value.startsWith("[") && InetAddresses.isUriInetAddress(value)) {
+            return value.substring(1, value.length() - 1);
+        }
+        checkArgument(
+                value.matches("[\\w.-]+") || InetAddresses.isInetAddress(value),
+                "node %s: %s='%s' must be a host name or an IP address, without a port",
+                nodeId,
+                key,
+                value);
+        return value;
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.ZoneId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -59,6 +60,25 @@ class ClusterConfigTest {
                         new NodeConfig("north-2", "north", NodeConfig.Role.NON_VOTER, "b", "0.0.0.0", "b", 7407));
     }
 
+    @ParameterizedTest
+    @CsvSource({"::1", "[::1]"})
+    void acceptsAnIpv6AddressWithOrWithoutBrackets(String host) {
+        var node = new NodeConfig("north-1", "north", NodeConfig.Role.VOTER, host, "::", host, 7400);
+
+        assertThat(node.host()).isEqualTo("::1");
+        assertThat(node.getOperatorUri()).hasToString("https://[::1]:7400");
+    }
+
+    @Test
+    void refusesANodeListThatExceedsOneDatagram() {
+        var layout = new ClusterLayout(List.of("north"), ZoneId.of("UTC"), 1, 1, 0, 300);
+        List<String> hosts = Collections.nCopies(20, "n".repeat(51));
+
+        assertThatThrownBy(() ->
+                        layout.createConfigOnHosts(Map.of("center", List.of("a"), "north", hosts), Map.of(), 7400))
+                .hasMessageContainingAll("region north", "use shorter public_host values");
+    }
+
     @Test
     void mergesSettingsOverTheirDefaults() {
         var defaults = new ExampleSettings(10, "fast");
@@ -78,6 +98,7 @@ class ClusterConfigTest {
             id: north-2             | id: north-1            | node north-1 is listed twice
             site: north             | site: south            | site=south is not listed
             base_port: 7400         | base_port: 65535       | base_port=65535
+            public_host: 127.0.0.1  | public_host: n1:7400   | without a port
             America/Chicago         | Mars/Olympus           | regions[0].time_zone
             """)
     void namesTheCauseOfAnInvalidFile(String original, String replacement, String expectedMessage) throws IOException {

@@ -1,5 +1,6 @@
 package io.gridshed.cli.cluster;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.api.cluster.NodeProcesses;
 import io.gridshed.api.config.ClusterDirectory;
@@ -42,6 +43,8 @@ public final class ServerCommand implements Callable<Integer> {
         if (isSupervised) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
         }
+        // Otherwise a library that cannot be loaded would stop the node at its first use, possibly during an event.
+        Native.load();
         NodeContext context = NodeContext.openContext(new ClusterDirectory(configFile), nodeId);
         AutoCloseable node = context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context);
         Logger logger = LoggerFactory.getLogger(ServerCommand.class);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.api.config.RegionConfig;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fleet.settings.ClockSettings;
@@ -67,6 +68,9 @@ public record Scenario(
     public Scenario {
         checkPresent("name", name);
         checkPresent("fleet", fleet);
+        fleet.regionFractions()
+                .keySet()
+                .forEach(region -> RegionConfig.checkRegionName("fleet.region_fractions: region", region));
         checkArgument(durationSeconds > 0, "duration_s=%s must be positive", durationSeconds);
         cluster = requireNonNullElse(cluster, ClusterShape.DEFAULT);
         telemetry = requireNonNullElse(telemetry, TelemetrySettings.DEFAULT);

@@ -84,6 +84,16 @@ class ScenarioFilesTest {
     }
 
     @Test
+    void namesAnInvalidRegion() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("edited.yaml"), Files.readString(PEAK_EVENT).replace("north", "North"));
+
+        assertThatThrownBy(() -> ScenarioFiles.readScenario(file, ScenarioFiles.Overrides.NONE))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("edited.yaml", "region=North", "lowercase");
+    }
+
+    @Test
     void drawsTheSameRandomFaultsFromTheSameSeed() {
         assertThat(drawRandomFaults(1)).hasSizeGreaterThan(100).isEqualTo(drawRandomFaults(1));
         assertThat(drawRandomFaults(1)).isNotEqualTo(drawRandomFaults(2));
