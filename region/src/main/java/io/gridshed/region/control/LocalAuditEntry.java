@@ -32,6 +32,7 @@ public record LocalAuditEntry(
             case CANCEL -> action.getCancel().getEventIdsList();
             case ADD_RESTRICTION -> List.of(action.getAddRestriction().getRestrictionId());
             case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList();
+            case NARROW_RESTRICTION_ID -> List.of(action.getNarrowRestrictionId());
             case RECORDED_ACTION -> List.of(action.getRecordedAction().getDetail());
             case ACTION_NOT_SET -> List.of();
         };
@@ -39,9 +40,11 @@ public record LocalAuditEntry(
                 record.getSequence(),
                 Instant.ofEpochMilli(record.getTimeMillis()),
                 action.getPrincipal(),
-                action.hasRecordedAction()
-                        ? action.getRecordedAction().getName()
-                        : EnumNames.formatConstant(action.getActionCase()),
+                switch (action.getActionCase()) {
+                    case RECORDED_ACTION -> action.getRecordedAction().getName();
+                    case NARROW_RESTRICTION_ID -> EnumNames.formatConstant(LocalAction.ActionCase.REMOVE_RESTRICTIONS);
+                    default -> EnumNames.formatConstant(action.getActionCase());
+                },
                 action.getRequestId(),
                 subjectIds,
                 action.hasAddRestriction() ? action.getAddRestriction().getReason() : action.getReason(),
