@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.shard;
 
+import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.protocol.message.DesiredState;
@@ -119,11 +120,11 @@ final class SyncResponder {
         int deviceIndex = sync.deviceIndex();
         SyncRequest request = sync.request();
         boolean isOwned = registry.isOwned(deviceIndex);
-        if (!isOwned && trySendRedirect(sync)) {
+DesiredState state = shadows.getDesiredState(deviceIndex);
+if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
             return true;
         }
         int slot = core.getLayout().getSlot(deviceIndex);
-        DesiredState state = shadows.getDesiredState(deviceIndex);
         if (state.isCurtailment()
                 && (!isSendWindowOpen || sessions.isOptedOut(slot, registry.getOptOutCounter(deviceIndex)))) {
             return false;
@@ -146,7 +147,13 @@ final class SyncResponder {
         return true;
     }
 
-    /** Returns false for a removed device, which has no destination and keeps receiving its last release. */
+    /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
+private static boolean needsRelease(DeviceStatus status, DesiredState release) {
+SequenceNumber applied = status.appliedSequenceNumber();
+return !applied.equals(SequenceNumber.ZERO) && release.sequenceNumber().isNewerThan(applied);
+}
+
+/** Returns false for a removed device, which has no destination and keeps receiving its last release. */
     private boolean trySendRedirect(PendingSync sync) {
         NodeList destination =
                 core.getDependencies().nodeLists().get(registry.getDestinationRegion(sync.deviceIndex()));
