@@ -32,6 +32,9 @@ public interface DeviceRegistry {
     /** Returns the time of this region's last adoption of the device, or 0 if it never adopted it. */
     long getLastAdoptionMillis(int deviceIndex);
 
+    /** Returns when the region released the device, or {@link Long#MAX_VALUE} while it owns it. */
+    long getOwnershipEndMillis(int deviceIndex);
+
     /**
      * Returns the region from which this one first adopted the device after {@code timeMillis}, or the empty string if
      * there was no later adoption or this region owned the device then. That region either was the owner at {@code

@@ -59,6 +59,17 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public long getOwnershipEndMillis(int deviceIndex) {
+        if (isOwned(deviceIndex)) {
+            return Long.MAX_VALUE;
+        }
+        return table.get()
+                .findOwnership(deviceIndex)
+                .map(ownership -> ownership.getBoundaryMillisList().getLast())
+                .orElse(0L);
+    }
+
+    @Override
     public String getFormerRegion(int deviceIndex, long timeMillis) {
         Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
         int period = findNextPeriod(ownership, timeMillis);

@@ -1,9 +1,9 @@
 package io.gridshed.region.gateway.shard;
 
-import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
@@ -120,8 +120,8 @@ final class SyncResponder {
         int deviceIndex = sync.deviceIndex();
         SyncRequest request = sync.request();
         boolean isOwned = registry.isOwned(deviceIndex);
-DesiredState state = shadows.getDesiredState(deviceIndex);
-if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
+        DesiredState state = shadows.getDesiredState(deviceIndex);
+        if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
             return true;
         }
         int slot = core.getLayout().getSlot(deviceIndex);
@@ -129,7 +129,7 @@ if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync))
                 && (!isSendWindowOpen || sessions.isOptedOut(slot, registry.getOptOutCounter(deviceIndex)))) {
             return false;
         }
-        UploadCredit credit = isOwned && request.isPrimary()
+        UploadCredit credit = request.isPrimary()
                 ? core.getCredits().grantCredit(request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
         var reply = new SyncReply.Current(
@@ -148,12 +148,12 @@ if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync))
     }
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
-private static boolean needsRelease(DeviceStatus status, DesiredState release) {
-SequenceNumber applied = status.appliedSequenceNumber();
-return !applied.equals(SequenceNumber.ZERO) && release.sequenceNumber().isNewerThan(applied);
-}
+    private static boolean needsRelease(DeviceStatus status, DesiredState release) {
+        SequenceNumber applied = status.appliedSequenceNumber();
+        return !applied.equals(SequenceNumber.ZERO) && release.sequenceNumber().isNewerThan(applied);
+    }
 
-/** Returns false for a removed device, which has no destination and keeps receiving its last release. */
+    /** Returns false for a removed device, which has no destination and keeps receiving its last release. */
     private boolean trySendRedirect(PendingSync sync) {
         NodeList destination =
                 core.getDependencies().nodeLists().get(registry.getDestinationRegion(sync.deviceIndex()));

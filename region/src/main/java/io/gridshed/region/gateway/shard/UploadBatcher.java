@@ -1,6 +1,5 @@
 package io.gridshed.region.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -39,7 +38,8 @@ final class UploadBatcher {
     }
 
     void addUpload(int deviceIndex, ReadingChunk uploaded, Responder<UploadReply> responder, long nowMillis) {
-        ReadingChunk chunk = removeFutureReadings(uploaded);
+        ReadingChunk chunk = truncateChunk(
+                uploaded, Math.min(countPastReadings(uploaded), countReadingsBeforeRelease(deviceIndex, uploaded)));
         var upload =
                 new PendingUpload(deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
         // While the log is slow, a retransmission must not add to its load. The original's reply answers it.
@@ -104,22 +104,30 @@ final class UploadBatcher {
         return true;
     }
 
-    /** Returns the readings that precede the future ones, or all of {@code chunk} if it has only one kind. */
-    private ReadingChunk removeFutureReadings(ReadingChunk chunk) {
-        long maxEndMillis = sink.getMaxEndMillis();
-        long pastCount = (maxEndMillis - chunk.getFirstIntervalStartMillis()) / (1000L * chunk.getIntervalSeconds());
-        return pastCount <= 0 || pastCount >= chunk.getReadingCount()
+    /** Returns the first {@code readingCount} readings, or all of {@code chunk} if that would leave none. */
+    private static ReadingChunk truncateChunk(ReadingChunk chunk, long readingCount) {
+        return readingCount <= 0 || readingCount >= chunk.getReadingCount()
                 ? chunk
                 : ReadingChunk.encodeAll(
-                                chunk.getIntervalSeconds(), chunk.toReadings().subList(0, (int) pastCount))
+                                chunk.getIntervalSeconds(), chunk.toReadings().subList(0, (int) readingCount))
                         .getFirst();
     }
 
+    private long countPastReadings(ReadingChunk chunk) {
+        return (sink.getMaxEndMillis() - chunk.getFirstIntervalStartMillis()) / (1000L * chunk.getIntervalSeconds());
+    }
+
+    /** A reading belongs to the owner at the start of its interval. The sink forwards those of earlier owners. */
+    private long countReadingsBeforeRelease(int deviceIndex, ReadingChunk chunk) {
+        return Math.ceilDiv(
+                core.getRegistry().getOwnershipEndMillis(deviceIndex) - chunk.getFirstIntervalStartMillis(),
+                1000L * chunk.getIntervalSeconds());
+    }
+
     private boolean isAcceptable(int deviceIndex, ReadingChunk chunk) {
-        DeviceRegistry registry = core.getRegistry();
         return (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
-                && (registry.isOwned(deviceIndex) || registry.isOwnedAt(deviceIndex, chunk.getEndMillis() - 1));
+                && countReadingsBeforeRelease(deviceIndex, chunk) > 0;
     }
 
     private void submitOpenBatch() {
