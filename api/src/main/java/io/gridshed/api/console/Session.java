@@ -1,7 +1,7 @@
 package io.gridshed.api.console;
 
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.auth.Principal;
-import io.gridshed.api.auth.Role;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
@@ -16,13 +16,22 @@ import java.util.List;
  * @param centerUrls the addresses of the center's nodes
  */
 public record Session(
-        Principal principal, String nodeId, String site, Instant time, List<String> centerUrls, List<Region> regions) {
+        Principal principal,
+        List<Permission> permissions,
+        String nodeId,
+        String site,
+        Instant time,
+        List<String> centerUrls,
+        List<Region> regions) {
     /** One region of the configuration, with the addresses of its nodes. */
     public record Region(String region, ZoneId timeZone, List<String> urls) {}
 
     public static Route createRoute(NodeContext context) {
         return Route.defineRoute(
-                        "GET", "/v1/session", Role.VIEWER, "Read the caller's identity and the sites' addresses")
+                        "GET",
+                        "/v1/session",
+                        Permission.READ_SESSION,
+                        "Read the caller's identity and the sites' addresses")
                 .respondWithJson(Session.class, request -> describeSession(context, request.getPrincipal()));
     }
 
@@ -30,6 +39,7 @@ public record Session(
         ClusterConfig config = context.config();
         return new Session(
                 principal,
+                principal.role().getPermissions().asList(),
                 context.node().id(),
                 context.node().site(),
                 Instant.ofEpochMilli(context.timeSource().getEpochMillis()),

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.google.common.io.ByteStreams;
 import io.gridshed.api.auth.Authenticator;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.auth.Principal;
-import io.gridshed.api.auth.Role;
 import io.gridshed.api.auth.TokenAuthority;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.config.NodePort;
@@ -166,8 +166,8 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private @Nullable Principal authorizeRequest(Route route, Context exchange) {
-        Role requiredRole = route.requiredRole();
-        if (requiredRole == null) {
+        Permission requiredPermission = route.requiredPermission();
+        if (requiredPermission == null) {
             return null;
         }
         String header = exchange.header("Authorization");
@@ -178,9 +178,14 @@ public final class HttpServer implements AutoCloseable {
                 .authenticateToken(header.substring(BEARER_PREFIX.length()).strip())
                 .orElseThrow(() -> ProblemType.UNAUTHENTICATED.createException(
                         "The token was not issued by this cluster, has expired or was revoked"));
-        if (!principal.role().includesRole(requiredRole)) {
-            throw ProblemType.FORBIDDEN.createException("%s %s requires role=%s, but principal=%s has role=%s"
-                    .formatted(route.method(), route.path(), requiredRole, principal.name(), principal.role()));
+        if (!principal.role().hasPermission(requiredPermission)) {
+            throw ProblemType.FORBIDDEN.createException("%s %s requires one of roles=%s, but principal=%s has role=%s"
+                    .formatted(
+                            route.method(),
+                            route.path(),
+                            requiredPermission.listRoles(),
+                            principal.name(),
+                            principal.role()));
         }
         return principal;
     }

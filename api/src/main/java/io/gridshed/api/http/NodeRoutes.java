@@ -1,7 +1,7 @@
 package io.gridshed.api.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.console.Session;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.replication.LogStatus;
@@ -25,14 +25,18 @@ public final class NodeRoutes {
         routes.add(
                 Route.defineRoute("GET", "/health/ready", null, "Check that the node has caught up and knows a leader")
                         .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
-        routes.add(
-                Route.defineRoute("GET", "/v1/node", Role.VIEWER, "Read the node's identity and the state of its logs")
-                        .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
+        routes.add(Route.defineRoute(
+                        "GET",
+                        "/v1/node",
+                        Permission.READ_MONITORING,
+                        "Read the node's identity and the state of its logs")
+                .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
         routes.add(Session.createRoute(context));
-        routes.add(Route.defineRoute("GET", "/metrics", Role.VIEWER, "Read the node's Prometheus metrics")
-                .respondWithStream(
-                        "text/plain; version=0.0.4",
-                        (_, output) -> context.metrics().scrape(output)));
+        routes.add(
+                Route.defineRoute("GET", "/metrics", Permission.READ_MONITORING, "Read the node's Prometheus metrics")
+                        .respondWithStream(
+                                "text/plain; version=0.0.4",
+                                (_, output) -> context.metrics().scrape(output)));
         routes.add(
                 Route.defineRoute("GET", "/v1/openapi.json", null, "Read the OpenAPI description of this node's routes")
                         .respondWithJson(JsonNode.class, _ -> OpenApi.describeRoutes(routes)));

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.format.Mappers;
 import java.util.Comparator;
 import java.util.List;
@@ -46,9 +46,9 @@ public final class OpenApi {
 
     private ObjectNode describeOperation(Route route) {
         ObjectNode operation = Mappers.JSON.createObjectNode().put("summary", route.summary());
-        Role role = route.requiredRole();
-        if (role != null) {
-            operation.putArray("security").addObject().putArray("bearer").add(role.toString());
+        Permission permission = route.requiredPermission();
+        if (permission != null) {
+            operation.putArray("security").addObject().putArray("bearer").add(permission.toString());
         }
         PATH_PARAMETER
                 .matcher(route.path())

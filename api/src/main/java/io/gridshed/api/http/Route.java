@@ -1,6 +1,6 @@
 package io.gridshed.api.http;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Type;
@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * {@link InvalidInputException}; a failure of a replicated log or of an RPC becomes status 503 or 504.
  *
  * {@snippet :
- * Route.define("GET", "/v1/events/{event_id}", Role.VIEWER, "Read an event")
+ * Route.define("GET", "/v1/events/{event_id}", Permission.READ_EVENTS, "Read an event")
  *         .respondWithJson(EventStatus.class, request -> events.getStatus(request.getPathParameter("event_id")));
  * }
  *
- * @param requiredRole null for a route that needs no token
+ * @param requiredPermission null for a route that needs no token
  * @param queryParameters descriptions by name; any other query parameter is an error
  */
 public record Route(
         String method,
         String path,
-        @Nullable Role requiredRole,
+        @Nullable Permission requiredPermission,
         String summary,
         Map<String, String> queryParameters,
         @Nullable Content requestContent,
@@ -59,7 +59,7 @@ public record Route(
         return new Route(
                 method,
                 path,
-                requiredRole,
+                requiredPermission,
                 summary,
                 queryParameters,
                 requestContent,
@@ -68,24 +68,25 @@ public record Route(
                 newHandler);
     }
 
-    public static Builder defineRoute(String method, String path, @Nullable Role requiredRole, String summary) {
-        return new Builder(method, path, requiredRole, summary);
+    public static Builder defineRoute(
+            String method, String path, @Nullable Permission requiredPermission, String summary) {
+        return new Builder(method, path, requiredPermission, summary);
     }
 
     /** Collects the optional parts of a route. */
     public static final class Builder {
         private final String method;
         private final String path;
-        private final @Nullable Role requiredRole;
+        private final @Nullable Permission requiredPermission;
         private final String summary;
         private final Map<String, String> queryParameters = new LinkedHashMap<>();
         private @Nullable Content requestContent;
         private long maxBodyBytes = MAX_JSON_BODY_BYTES;
 
-        private Builder(String method, String path, @Nullable Role requiredRole, String summary) {
+        private Builder(String method, String path, @Nullable Permission requiredPermission, String summary) {
             this.method = method;
             this.path = path;
-            this.requiredRole = requiredRole;
+            this.requiredPermission = requiredPermission;
             this.summary = summary;
         }
 
@@ -126,7 +127,7 @@ public record Route(
             return new Route(
                     method,
                     path,
-                    requiredRole,
+                    requiredPermission,
                     summary,
                     queryParameters,
                     requestContent,

@@ -1,7 +1,7 @@
 package io.gridshed.api.log;
 
 import io.gridshed.api.auth.AuditRecorder;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.format.InvalidInputException;
@@ -40,12 +40,13 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, Au
     public List<Route> createRoutes() {
         return List.of(
                 new SnapshotArchives(context, logs).createRoute(),
-                Route.defineRoute("GET", MEMBERS_PATH, Role.VIEWER, "List the members of the site's logs")
+                Route.defineRoute(
+                                "GET", MEMBERS_PATH, Permission.READ_MONITORING, "List the members of the site's logs")
                         .respondWithJson(Members.class, _ -> getMembers()),
-                Route.defineRoute("PUT", MEMBERS_PATH, Role.ADMINISTRATOR, "Replace the members of the site's logs")
+                Route.defineRoute("PUT", MEMBERS_PATH, Permission.ADMINISTER, "Replace the members of the site's logs")
                         .acceptJson(MembersRequest.class)
                         .respondWithJson(Members.class, this::setMembers),
-                Route.defineRoute("POST", LEADERSHIP_TRANSFER_PATH, Role.ADMINISTRATOR, "Make this node lead no log")
+                Route.defineRoute("POST", LEADERSHIP_TRANSFER_PATH, Permission.ADMINISTER, "Make this node lead no log")
                         .respondWithJson(Members.class, this::transferLeadership));
     }
 

@@ -1,7 +1,7 @@
 package io.gridshed.api.log;
 
 import com.google.common.io.MoreFiles;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
@@ -60,7 +60,7 @@ public final class SnapshotArchives {
     }
 
     Route createRoute() {
-        return Route.defineRoute("GET", PATH, Role.ADMINISTRATOR, "Read a current snapshot of one log, for a backup")
+        return Route.defineRoute("GET", PATH, Permission.ADMINISTER, "Read a current snapshot of one log, for a backup")
                 .respondWithStream("application/zip", this::sendArchive);
     }
 

@@ -1,6 +1,6 @@
 package io.gridshed.api.results;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
@@ -41,28 +41,48 @@ public final class RegionalResultRoutes {
             Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
         RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes);
         return List.of(
-                Route.defineRoute("GET", VERSIONS_PATH, Role.VIEWER, "List a region's result versions of an event")
+                Route.defineRoute(
+                                "GET",
+                                VERSIONS_PATH,
+                                Permission.READ_EVENTS,
+                                "List a region's result versions of an event")
                         .respondWithJson(ResultResponses.RegionalVersions.class, routes::listVersions),
-                Route.defineRoute("POST", VERSIONS_PATH, Role.DISPATCHER, "Bring one region's result up to date")
+                Route.defineRoute(
+                                "POST",
+                                VERSIONS_PATH,
+                                Permission.REQUEST_RESULTS,
+                                "Bring one region's result up to date")
                         .acceptJson(ResultRequest.class)
                         .respondWithJson(ResultResponses.RegionalVersions.class, routes::requestVersion),
                 relayJson(
-                        Route.defineRoute("GET", ROWS_PATH, Role.VIEWER, "Read a page of result rows")
+                        Route.defineRoute("GET", ROWS_PATH, Permission.READ_READINGS, "Read a page of result rows")
                                 .addQueryParameter("treated_only", "Leave out the control group."),
                         ResultResponses.Rows.class,
                         routes::readRows),
                 relayJson(
-                        Route.defineRoute("GET", EVIDENCE_PATH, Role.VIEWER, "Read a page of rows with their readings"),
+                        Route.defineRoute(
+                                "GET",
+                                EVIDENCE_PATH,
+                                Permission.READ_READINGS,
+                                "Read a page of rows with their readings"),
                         ResultResponses.Evidence.class,
                         request -> routes.readPage(request, PageView.PAGE_VIEW_EVIDENCE, 0)),
                 relayJson(
-                        Route.defineRoute("GET", CHANGES_PATH, Role.VIEWER, "List the devices of a page that changed")
+                        Route.defineRoute(
+                                        "GET",
+                                        CHANGES_PATH,
+                                        Permission.READ_READINGS,
+                                        "List the devices of a page that changed")
                                 .addQueryParameter(
                                         "base_version", "The version to compare with; by default the preceding one."),
                         ResultResponses.Changes.class,
                         routes::readChanges),
                 relayJson(
-                        Route.defineRoute("GET", PROOF_PATH, Role.VIEWER, "Read the proof of one device's row")
+                        Route.defineRoute(
+                                        "GET",
+                                        PROOF_PATH,
+                                        Permission.READ_READINGS,
+                                        "Read the proof of one device's row")
                                 .addQueryParameter("device_id", "The device. Required."),
                         DeviceProof.class,
                         routes::readProof));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
@@ -56,18 +56,18 @@ class HttpServerTest {
                 Map.of(),
                 _ -> false,
                 List.of(
-                        Route.defineRoute("POST", "/events", Role.DISPATCHER, "Echo")
+                        Route.defineRoute("POST", "/events", Permission.DISPATCH_EVENTS, "Echo")
                                 .respondWithJson(EventRequest.class, request -> request.readJson(EventRequest.class)),
-                        Route.defineRoute("GET", "/names/{name}", Role.VIEWER, "Echo")
+                        Route.defineRoute("GET", "/names/{name}", Permission.READ_EVENTS, "Echo")
                                 .respondWithJson(String.class, request -> request.getPathParameter("name")),
-                        Route.defineRoute("POST", "/unknown", Role.VIEWER, "Fail")
+                        Route.defineRoute("POST", "/unknown", Permission.READ_EVENTS, "Fail")
                                 .respondWithJson(String.class, request -> {
                                     receivedKeys.add(request.getIdempotencyKey());
                                     throw new OutcomeUnknownException("no quorum");
                                 }),
-                        Route.defineRoute("POST", "/change", Role.VIEWER, "Answer")
+                        Route.defineRoute("POST", "/change", Permission.READ_EVENTS, "Answer")
                                 .respondWithJson(String.class, _ -> "second node"),
-                        Route.defineRoute("GET", "/truncated", Role.VIEWER, "Fail late")
+                        Route.defineRoute("GET", "/truncated", Permission.READ_EVENTS, "Fail late")
                                 .respondWithStream(Route.CSV, (_, output) -> {
                                     output.write("device_id\na\n".getBytes(UTF_8));
                                     output.flush();
@@ -160,7 +160,7 @@ class HttpServerTest {
     @Test
     void sendsAChangeToTheNextNodeWhileTheFirstIsSilent() throws IOException {
         var firstNodeResponse = new CompletableFuture<String>();
-        Route stalled = Route.defineRoute("POST", "/change", Role.VIEWER, "Stall")
+        Route stalled = Route.defineRoute("POST", "/change", Permission.READ_EVENTS, "Stall")
                 .respondWithJson(String.class, _ -> firstNodeResponse.join());
         List<NodeConfig> nodes = List.of(context.config().getNode("center-3"), context.node());
         try (var silentContext = NodeContext.openContext(directory, "center-3");

@@ -2,7 +2,7 @@ package io.gridshed.center.openadr;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.center.openadr.Messages.Program;
@@ -157,7 +157,10 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
     private static Route defineRoute(
             String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
         Route.Builder route = Route.defineRoute(
-                method, BASE_PATH + path, method.equals("GET") ? Role.VIEWER : Role.DISPATCHER, "OpenADR: " + summary);
+                method,
+                BASE_PATH + path,
+                method.equals("GET") ? Permission.READ_OPENADR : Permission.WRITE_OPENADR,
+                "OpenADR: " + summary);
         if (method.equals("POST") || method.equals("PUT")) {
             route.acceptJson(JsonNode.class);
         }
@@ -172,7 +175,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
 
     private static Route defineList(
             String path, String summary, List<String> filters, Function<Request, Stream<OpenAdrObject>> streamObjects) {
-        Route.Builder route = Route.defineRoute("GET", BASE_PATH + path, Role.VIEWER, "OpenADR: " + summary)
+        Route.Builder route = Route.defineRoute("GET", BASE_PATH + path, Permission.READ_OPENADR, "OpenADR: " + summary)
                 .addQueryParameter("skip", "The number of objects to leave out.")
                 .addQueryParameter("limit", "The most objects in the page: 0 to 50, by default 50.");
         filters.forEach(name -> route.addQueryParameter(name, "A filter, as OpenADR 3.1 defines it."));

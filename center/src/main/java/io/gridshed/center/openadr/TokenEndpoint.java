@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
 import io.gridshed.api.auth.Authenticator;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.auth.Principal;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.auth.TokenAuthority;
@@ -101,14 +102,17 @@ final class TokenEndpoint {
                 request, client.get(), Splitter.on(' ').omitEmptyStrings().splitToList(form.getOrDefault("scope", "")));
     }
 
-    /** Grants the lowest role that covers {@code requestedScopes}, and never more than that of a dispatcher. */
+    /** Grants the OpenADR role that covers {@code requestedScopes}, whatever else the client's own role permits. */
     private JsonNode issueToken(Request request, Principal client, List<String> requestedScopes) {
-        boolean canWrite = client.role().includesRole(Role.DISPATCHER);
+        if (!client.role().hasPermission(Permission.READ_OPENADR)) {
+            return createError(request, 400, "unauthorized_client", "client_secret must be a token with role=openadr");
+        }
+        boolean canWrite = client.role().hasPermission(Permission.WRITE_OPENADR);
         boolean requestsWrite = requestedScopes.stream().anyMatch(WRITE_SCOPES::contains);
         if (requestsWrite && !canWrite) {
-            return createError(request, 400, "invalid_scope", "A write scope requires a token with role=dispatcher");
+            return createError(request, 400, "invalid_scope", "A write scope requires a token with role=openadr");
         }
-        Role role = requestsWrite || (requestedScopes.isEmpty() && canWrite) ? Role.DISPATCHER : Role.VIEWER;
+        Role role = requestsWrite || (requestedScopes.isEmpty() && canWrite) ? Role.OPENADR : Role.OPENADR_READER;
         Instant now = Instant.ofEpochMilli(context.timeSource().getEpochMillis());
         Instant expiresAt = Comparators.min(now.plus(LIFETIME), requireNonNullElse(client.expiresAt(), Instant.MAX));
         List<String> supportedScopes =
@@ -122,7 +126,7 @@ final class TokenEndpoint {
                 .put("expires_in", Duration.between(now, expiresAt).toSeconds());
         // RFC 6749 requires the member only when a requested scope was not granted.
         if (!supportedScopes.containsAll(requestedScopes)) {
-            response.put("scope", String.join(" ", role == Role.VIEWER ? READ_SCOPES : supportedScopes));
+            response.put("scope", String.join(" ", role == Role.OPENADR_READER ? READ_SCOPES : supportedScopes));
         }
         return response;
     }

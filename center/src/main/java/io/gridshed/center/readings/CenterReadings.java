@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemType;
@@ -64,7 +64,7 @@ public final class CenterReadings {
     }
 
     private static Route.Builder defineRoute(String path, String summary) {
-        return Route.defineRoute("POST", path, Role.ADMINISTRATOR, summary)
+        return Route.defineRoute("POST", path, Permission.WRITE_READINGS, summary)
                 .acceptStream(Route.CSV, MAX_FILE_BYTES)
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")

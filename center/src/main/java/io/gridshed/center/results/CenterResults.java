@@ -2,7 +2,7 @@ package io.gridshed.center.results;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.http.Request;
@@ -63,15 +63,21 @@ public final class CenterResults implements AutoCloseable {
         List<Route> routes =
                 new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash));
         routes.add(Route.defineRoute(
-                        "GET", ResultsClient.NEWEST_VERSIONS_PATH, Role.VIEWER, "List each event's newest result")
+                        "GET",
+                        ResultsClient.NEWEST_VERSIONS_PATH,
+                        Permission.READ_EVENTS,
+                        "List each event's newest result")
                 .respondWithPage(ResultVersion.class, this::listNewestVersions));
         routes.add(Route.defineRoute(
-                        "GET", ResultsClient.EVENT_VERSIONS_PATH, Role.VIEWER, "List an event's result versions")
+                        "GET",
+                        ResultsClient.EVENT_VERSIONS_PATH,
+                        Permission.READ_EVENTS,
+                        "List an event's result versions")
                 .respondWithJson(ResultResponses.Versions.class, this::listVersions));
         routes.add(Route.defineRoute(
                         "POST",
                         ResultsClient.EVENT_VERSIONS_PATH,
-                        Role.DISPATCHER,
+                        Permission.REQUEST_RESULTS,
                         "Bring an event's result up to date")
                 .acceptJson(ResultRequest.class)
                 .respondWithJson(ResultVersion.class, this::requestVersion));

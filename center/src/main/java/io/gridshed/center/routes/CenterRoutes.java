@@ -1,6 +1,6 @@
 package io.gridshed.center.routes;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.AmendRequest;
@@ -41,7 +41,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Maps the center's services to HTTP routes, and sets the role that each requires. */
+/** Maps the center's services to HTTP routes, and sets the permission that each requires. */
 public final class CenterRoutes {
     private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
 
@@ -59,7 +59,11 @@ public final class CenterRoutes {
 
     private static List<Route> createEventRoutes(EventService events) {
         return List.of(
-                Route.defineRoute("POST", "/v1/event-previews", Role.VIEWER, "Preview an event without creating it")
+                Route.defineRoute(
+                                "POST",
+                                "/v1/event-previews",
+                                Permission.PREVIEW_EVENTS,
+                                "Preview an event without creating it")
                         .acceptJson(EventRequest.class)
                         .respondWithJson(
                                 EventPreview.class,
@@ -67,14 +71,14 @@ public final class CenterRoutes {
                 defineChange(
                         "POST",
                         "/v1/events",
-                        Role.DISPATCHER,
+                        Permission.DISPATCH_EVENTS,
                         "Create an event",
                         EventRequest.class,
                         (request, body) -> events.createEvent(Caller.fromRequest(request), body)),
                 defineChange(
                         "PATCH",
                         "/v1/events/{event_id}",
-                        Role.DISPATCHER,
+                        Permission.DISPATCH_EVENTS,
                         "Amend an event",
                         AmendRequest.class,
                         (request, body) -> events.amendEvent(
@@ -82,7 +86,7 @@ public final class CenterRoutes {
                 defineChange(
                         "POST",
                         "/v1/events/{event_id}/cancel",
-                        Role.DISPATCHER,
+                        Permission.DISPATCH_EVENTS,
                         "Cancel an event",
                         CancelRequest.class,
                         (request, body) -> events.cancelEvent(
@@ -90,11 +94,11 @@ public final class CenterRoutes {
                 defineChange(
                         "POST",
                         "/v1/cancel-all",
-                        Role.DISPATCHER,
+                        Permission.DISPATCH_EVENTS,
                         "Cancel every event",
                         CancelRequest.class,
                         (request, body) -> events.cancelAllEvents(Caller.fromRequest(request), body)),
-                Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List events, newest first")
+                Route.defineRoute("GET", "/v1/events", Permission.READ_EVENTS, "List events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
@@ -103,7 +107,7 @@ public final class CenterRoutes {
                 Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}",
-                                Role.VIEWER,
+                                Permission.READ_EVENTS,
                                 "Read an event with its live state and rounds")
                         .addQueryParameter("after_round", "Return only the rounds with a higher number.")
                         .addQueryParameter(
@@ -121,7 +125,7 @@ public final class CenterRoutes {
                 Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",
-                                Role.VIEWER,
+                                Permission.READ_DEVICES,
                                 "List the devices that a round added and released")
                         .respondWithStream(
                                 Route.CSV,
@@ -135,7 +139,10 @@ public final class CenterRoutes {
     private static List<Route> createDeviceRoutes(DeviceService devices, DeviceImporter importer) {
         return List.of(
                 Route.defineRoute(
-                                "POST", "/v1/devices", Role.ADMINISTRATOR, "Enroll and update devices from a CSV file")
+                                "POST",
+                                "/v1/devices",
+                                Permission.ADMINISTER,
+                                "Enroll and update devices from a CSV file")
                         .acceptStream(Route.CSV, MAX_DEVICE_FILE_BYTES)
                         .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                         .addQueryParameter("file_name", "The name that errors and the audit log use.")
@@ -145,7 +152,7 @@ public final class CenterRoutes {
                 Route.defineRoute(
                                 "GET",
                                 "/v1/devices/{device_id}",
-                                Role.VIEWER,
+                                Permission.READ_DEVICES,
                                 "Read a device with its live state and commands")
                         .respondWithJson(
                                 DeviceDetails.class,
@@ -153,7 +160,7 @@ public final class CenterRoutes {
                 Route.defineRoute(
                                 "POST",
                                 "/v1/credential-exports",
-                                Role.ADMINISTRATOR,
+                                Permission.ADMINISTER,
                                 "Export device keys and bootstrap addresses")
                         .acceptJson(CredentialsRequest.class)
                         .respondWithStream(
@@ -165,21 +172,21 @@ public final class CenterRoutes {
                 defineChange(
                         "POST",
                         "/v1/device-moves",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Move devices to another region",
                         MoveRequest.class,
                         (request, body) -> devices.moveDevices(Caller.fromRequest(request), body)),
                 defineChange(
                         "POST",
                         "/v1/device-removals",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Remove devices",
                         DeviceListRequest.class,
                         (request, body) -> devices.removeDevices(Caller.fromRequest(request), body)),
                 defineChange(
                         "POST",
                         "/v1/key-rotations",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Revoke the keys of devices and derive new ones",
                         DeviceListRequest.class,
                         (request, body) -> devices.rotateKeys(Caller.fromRequest(request), body)));
@@ -190,17 +197,21 @@ public final class CenterRoutes {
                 defineChange(
                         "POST",
                         "/v1/exemptions",
-                        Role.DISPATCHER,
+                        Permission.ADD_EXEMPTIONS,
                         "Add an exemption or an opt-out",
                         ExemptionRequest.class,
                         (request, body) -> exemptions.addExemption(Caller.fromRequest(request), body)),
-                Route.defineRoute("GET", "/v1/exemptions", Role.VIEWER, "List the exemptions and opt-outs in force")
+                Route.defineRoute(
+                                "GET",
+                                "/v1/exemptions",
+                                Permission.READ_EXEMPTIONS,
+                                "List the exemptions and opt-outs in force")
                         .respondWithPage(
                                 Exemption.class, request -> exemptions.listExemptions(request.getPageRequest())),
                 Route.defineRoute(
                                 "DELETE",
                                 "/v1/exemptions/{exemption_id}",
-                                Role.ADMINISTRATOR,
+                                Permission.ADMINISTER,
                                 "Remove an exemption or an opt-out")
                         .respondWithJson(
                                 OperationResponse.class,
@@ -209,7 +220,7 @@ public final class CenterRoutes {
                 defineChange(
                         "PUT",
                         "/v1/programs/{name}",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Replace all limits of a program",
                         ProgramLimits.class,
                         (request, body) -> programs.putProgram(
@@ -217,12 +228,12 @@ public final class CenterRoutes {
                 defineChange(
                         "PATCH",
                         "/v1/programs/{name}",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Change the given limits of a program, and keep the others",
                         ProgramLimits.class,
                         (request, body) -> programs.updateProgram(
                                 Caller.fromRequest(request), request.getPathParameter("name"), body)),
-                Route.defineRoute("GET", "/v1/programs", Role.VIEWER, "List programs")
+                Route.defineRoute("GET", "/v1/programs", Permission.READ_EVENTS, "List programs")
                         .respondWithPage(
                                 ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
     }
@@ -230,22 +241,22 @@ public final class CenterRoutes {
     private static List<Route> createAdministrationRoutes(CenterServices services) {
         TokenService tokens = services.tokens();
         return List.of(
-                Route.defineRoute("POST", "/v1/tokens", Role.ADMINISTRATOR, "Issue a bearer token")
+                Route.defineRoute("POST", "/v1/tokens", Permission.ADMINISTER, "Issue a bearer token")
                         .acceptJson(TokenRequest.class)
                         .respondWithJson(
                                 TokenDetails.class,
                                 request -> tokens.issueToken(
                                         Caller.fromRequest(request), request.readJson(TokenRequest.class))),
-                Route.defineRoute("GET", "/v1/tokens", Role.ADMINISTRATOR, "List tokens")
+                Route.defineRoute("GET", "/v1/tokens", Permission.ADMINISTER, "List tokens")
                         .respondWithPage(TokenDetails.class, request -> tokens.listTokens(request.getPageRequest())),
-                Route.defineRoute("DELETE", "/v1/tokens/{token_id}", Role.ADMINISTRATOR, "Revoke a token")
+                Route.defineRoute("DELETE", "/v1/tokens/{token_id}", Permission.ADMINISTER, "Revoke a token")
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> tokens.revokeToken(
                                         Caller.fromRequest(request),
                                         request.getPrincipal().tokenId(),
                                         request.getPathParameter("token_id"))),
-                Route.defineRoute("GET", "/v1/audit", Role.VIEWER, "List the audit log, oldest first")
+                Route.defineRoute("GET", "/v1/audit", Permission.READ_AUDIT_LOG, "List the audit log, oldest first")
                         .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
                                 AuditEntry.class,
@@ -253,7 +264,7 @@ public final class CenterRoutes {
                                         .listEntries(
                                                 request.getPageRequest(),
                                                 request.getBooleanQueryParameter("newest_first"))),
-                Route.defineRoute("GET", "/v1/regions", Role.VIEWER, "Read the health of every region")
+                Route.defineRoute("GET", "/v1/regions", Permission.READ_MONITORING, "Read the health of every region")
                         .respondWithJson(
                                 ClusterHealth.class, _ -> services.regions().getHealth()));
     }
@@ -264,7 +275,7 @@ public final class CenterRoutes {
         return Route.defineRoute(
                         "POST",
                         "/v1/regions/{region}/rebuild",
-                        Role.ADMINISTRATOR,
+                        Permission.ADMINISTER,
                         "Rebuild a region's empty or restored cell under a new epoch")
                 .addQueryParameter(
                         "exemptions_reconciled",
@@ -292,11 +303,11 @@ public final class CenterRoutes {
     private static <T> Route defineChange(
             String method,
             String path,
-            Role role,
+            Permission permission,
             String summary,
             Class<T> bodyType,
             BiFunction<Request, T, OperationResponse> change) {
-        return Route.defineRoute(method, path, role, summary)
+        return Route.defineRoute(method, path, permission, summary)
                 .acceptJson(bodyType)
                 .respondWithJson(OperationResponse.class, request -> change.apply(request, request.readJson(bodyType)));
     }

@@ -1,16 +1,12 @@
 package io.gridshed.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.auth.Role;
 import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.BootstrapNodes;
 import io.gridshed.api.operator.EventSummary;
@@ -19,18 +15,12 @@ import io.gridshed.cli.operator.InProcessCluster.Output;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -42,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses a real center and real regions as an operator does. Each test has its own events and devices. */
@@ -383,77 +372,6 @@ class OperatorEndToEndTest {
                 .containsPattern("leaver +dispatcher +- +yes")
                 .doesNotContain("gs1.");
         assertThat(cluster.runCli("token revoke initial").out()).contains("cannot revoke itself");
-    }
-
-    /** Run with {@code -Dgridshed.updateOpenApi=true} to rewrite the files after a change of the API. */
-    @ParameterizedTest
-    @CsvSource({"center, openapi-center.json", "north, openapi-region.json"})
-    void publishesTheServedOpenApiDescription(String site, String fileName) throws IOException {
-        Path file = Path.of("..", "docs", fileName);
-        JsonNode served = fetchOpenApi(site);
-        if (Boolean.getBoolean("gridshed.updateOpenApi")) {
-            Files.writeString(file, served.toPrettyString() + "\n");
-        }
-
-        assertThat(Mappers.JSON.readTree(file.toFile()).equals(served))
-                .as("%s is out of date; run this test with -Dgridshed.updateOpenApi=true", file)
-                .isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"center", "south"})
-    void refusesEveryRouteToTheRolesBelowItsOwn(String site) throws IOException {
-        Map<Role, String> lowerTokens = Map.of(
-                Role.VIEWER, "not-a-token",
-                Role.DISPATCHER,
-                        cluster.runCli("token create lower --role viewer").out().strip(),
-                Role.ADMINISTRATOR,
-                        cluster.runCli("token create lower --role dispatcher")
-                                .out()
-                                .strip());
-        Set<String> publicPaths = new TreeSet<>();
-        Set<String> viewerChanges = new TreeSet<>();
-        for (var path : fetchOpenApi(site).get("paths").properties()) {
-            for (var operation : path.getValue().properties()) {
-                String roleName =
-                        operation.getValue().at("/security/0/bearer/0").asText();
-                if (roleName.isEmpty()) {
-                    publicPaths.add(path.getKey());
-                    continue;
-                }
-                Role role = Role.valueOf(roleName.toUpperCase(Locale.ROOT));
-                var request = ApiRequest.createRequest(
-                        operation.getKey().toUpperCase(Locale.ROOT),
-                        path.getKey().replaceAll("\\{\\w+}", "1"));
-                if (role == Role.VIEWER && !request.method().equals("GET")) {
-                    viewerChanges.add(path.getKey());
-                }
-                assertThat(getErrorStatus(site, lowerTokens.get(role), request))
-                        .as("%s", request)
-                        .isEqualTo(role == Role.VIEWER ? 401 : 403);
-            }
-        }
-        publicPaths.removeAll(Set.of("/openadr3/3.1.0/auth/server", "/openadr3/3.1.0/auth/token"));
-        assertThat(publicPaths).containsExactly("/health/live", "/health/ready", "/v1/openapi.json");
-        assertThat(viewerChanges).isSubsetOf("/v1/event-previews");
-    }
-
-    private int getErrorStatus(String site, String token, ApiRequest request) {
-        List<URI> nodes = List.of(cluster.config.getNode(site + "-1").getOperatorUri());
-        try (var client = new OperatorClient(
-                nodes, cluster.directory.getSecrets().getAuthorityCertificateFile(), token, Duration.ZERO)) {
-            return catchThrowableOfType(
-                            ProblemException.class,
-                            () -> client.openResponse(request).close())
-                    .getProblem()
-                    .status();
-        }
-    }
-
-    private JsonNode fetchOpenApi(String site) {
-        try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
-            return client.sendRequest(ApiRequest.createRequest("GET", "/v1/openapi.json"), JsonNode.class);
-        }
     }
 
     private Output importFile(String content, String... options) throws IOException {

@@ -5,7 +5,7 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.auth.TokenAuthority;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
@@ -162,7 +162,7 @@ final class ResultCluster implements AutoCloseable {
                 (_, action, arguments) -> auditEntries.add(action + " " + arguments));
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(results.getRoutes());
-        routes.add(Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List one event, which has no result")
+        routes.add(Route.defineRoute("GET", "/v1/events", Permission.READ_EVENTS, "List one event, which has no result")
                 .respondWithPage(EventSummary.class, _ -> new Page<>(List.of(createUnverifiedEvent()), null)));
         closer.register(HttpServer.startServer(context, Map.of(), _ -> false, routes)::close);
     }

@@ -1,6 +1,6 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.CancelRequest;
@@ -15,7 +15,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import java.time.ZoneId;
 import java.util.List;
 
-/** The routes of a region's own operator API. Paths and roles equal the center's, so the same client serves both. */
+/** The routes of a region's own operator API. Paths and permissions equal the center's, so one client serves both. */
 final class LocalRoutes {
     private LocalRoutes() {}
 
@@ -24,7 +24,7 @@ final class LocalRoutes {
                 Route.defineRoute(
                                 "POST",
                                 "/v1/events/{event_id}/cancel",
-                                Role.DISPATCHER,
+                                Permission.DISPATCH_EVENTS,
                                 "Cancel an event in this region")
                         .acceptJson(CancelRequest.class)
                         .respondWithJson(
@@ -33,13 +33,21 @@ final class LocalRoutes {
                                         createAction(request),
                                         request.getPathParameter("event_id"),
                                         request.readJson(CancelRequest.class))),
-                Route.defineRoute("POST", "/v1/cancel-all", Role.DISPATCHER, "Cancel every event in this region")
+                Route.defineRoute(
+                                "POST",
+                                "/v1/cancel-all",
+                                Permission.DISPATCH_EVENTS,
+                                "Cancel every event in this region")
                         .acceptJson(CancelRequest.class)
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> operations.cancelAllEvents(
                                         createAction(request), request.readJson(CancelRequest.class))),
-                Route.defineRoute("POST", "/v1/exemptions", Role.DISPATCHER, "Exempt or opt out devices of this region")
+                Route.defineRoute(
+                                "POST",
+                                "/v1/exemptions",
+                                Permission.ADD_EXEMPTIONS,
+                                "Exempt or opt out devices of this region")
                         .acceptJson(ExemptionRequest.class)
                         .respondWithJson(
                                 OperationResponse.class,
@@ -48,38 +56,55 @@ final class LocalRoutes {
                 Route.defineRoute(
                                 "DELETE",
                                 "/v1/exemptions/{exemption_id}",
-                                Role.ADMINISTRATOR,
+                                Permission.ADMINISTER,
                                 "Remove an exemption here")
                         .respondWithJson(
                                 OperationResponse.class,
                                 request -> operations.removeExemption(
                                         createAction(request), request.getPathParameter("exemption_id"))),
-                Route.defineRoute("GET", "/v1/exemptions", Role.VIEWER, "List this region's exemptions and opt-outs")
+                Route.defineRoute(
+                                "GET",
+                                "/v1/exemptions",
+                                Permission.READ_EXEMPTIONS,
+                                "List this region's exemptions and opt-outs")
                         .respondWithPage(
                                 Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
-                Route.defineRoute("GET", "/v1/events", Role.VIEWER, "List this region's events, newest first")
+                Route.defineRoute(
+                                "GET", "/v1/events", Permission.READ_EVENTS, "List this region's events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> operations.listEvents(
                                         request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
-                Route.defineRoute("GET", "/v1/events/{event_id}", Role.VIEWER, "Read this region's share of an event")
+                Route.defineRoute(
+                                "GET",
+                                "/v1/events/{event_id}",
+                                Permission.READ_EVENTS,
+                                "Read this region's share of an event")
                         .addQueryParameter("after_round", "Return only the rounds with a higher number.")
                         .respondWithJson(
                                 EventStatus.class,
                                 request -> operations.getEventStatus(
                                         request.getPathParameter("event_id"), getAfterRoundNumber(request))),
-                Route.defineRoute("GET", "/v1/devices/{device_id}", Role.VIEWER, "Read a device of this region")
+                Route.defineRoute(
+                                "GET",
+                                "/v1/devices/{device_id}",
+                                Permission.READ_DEVICES,
+                                "Read a device of this region")
                         .respondWithJson(
                                 DeviceDetails.class,
                                 request -> operations.getDevice(request.getPathParameter("device_id"))),
-                Route.defineRoute("GET", "/v1/local-actions", Role.VIEWER, "List the actions taken here, oldest first")
+                Route.defineRoute(
+                                "GET",
+                                "/v1/local-actions",
+                                Permission.READ_AUDIT_LOG,
+                                "List the actions taken here, oldest first")
                         .addQueryParameter("newest_first", "If true, reverse the order.")
                         .respondWithPage(
                                 LocalAuditEntry.class,
                                 request -> operations.listActions(
                                         request.getPageRequest(), request.getBooleanQueryParameter("newest_first"))),
-                Route.defineRoute("GET", "/v1/regions", Role.VIEWER, "Read this region's health")
+                Route.defineRoute("GET", "/v1/regions", Permission.READ_MONITORING, "Read this region's health")
                         .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }
 
