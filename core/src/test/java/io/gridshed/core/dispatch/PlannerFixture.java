@@ -1,0 +1,143 @@
+package io.gridshed.core.dispatch;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import java.util.SplittableRandom;
+import java.util.function.ObjIntConsumer;
+
+/** A region with the real planner and state machine, whose devices draw their rated power and obey at once. */
+final class PlannerFixture {
+    static final int RATED_WATTS = 4000;
+
+    final RegionStateMachine state = new RegionStateMachine();
+    final DeviceObservations observations = new DeviceObservations();
+    RoundPlanner planner = new RoundPlanner(state, observations, DispatchSettings.DEFAULT);
+    long nowMillis = 1_800_000_000_000L;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long centerSequence;
+
+    PlannerFixture() {
+        applyEntry(createEntry().setInitializeCellId("cell"));
+        applyChange(RegistryChange.newBuilder()
+                .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1)));
+    }
+
+    /** Enrolls further thermostats, which take turns on the feeders {@code f0} to {@code f<feederCount - 1>}. */
+    void enrollDevices(int deviceCount, int feederCount) {
+        enrollDevices(deviceCount, (device, deviceIndex) -> device.setFeeder("f" + deviceIndex % feederCount));
+    }
+
+    void enrollDevices(int deviceCount, ObjIntConsumer<DeviceRecord.Builder> customizeDevice) {
+        int firstIndex = state.getRegistry().getDeviceCount();
+        var enrollment = EnrollDevices.newBuilder();
+        for (int deviceIndex = firstIndex; deviceIndex < firstIndex + deviceCount; deviceIndex++) {
+            var device =
+                    DeviceRecord.newBuilder().setDeviceId("d" + deviceIndex).setRatedWatts(RATED_WATTS);
+            customizeDevice.accept(device, deviceIndex);
+            enrollment.addDevices(device);
+        }
+        applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
+    }
+
+    /** Advances time by one round interval, in which the first {@code reportingCount} devices report. */
+    void advanceRound(int reportingCount) {
+        nowMillis += DispatchSettings.DEFAULT.roundInterval().toMillis();
+        applyEntry(createEntry().setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        for (int deviceIndex = 0; deviceIndex < reportingCount; deviceIndex++) {
+            reportPower(
+                    deviceIndex,
+                    state.getShadows().isCurtailment(deviceIndex)
+                            ? 0
+                            : state.getRegistry().getRatedWatts(deviceIndex));
+        }
+    }
+
+    void reportPower(int deviceIndex, int powerWatts) {
+        long appliedIndex = state.getShadows().getIndex(deviceIndex);
+        observations.recordConfirmation(deviceIndex, appliedIndex);
+        observations.recordMeasurement(
+                deviceIndex,
+                PowerMeasurement.packMeasurement(
+                        nowMillis, powerWatts, state.getShadows().isCurtailment(deviceIndex)),
+                appliedIndex);
+    }
+
+    /** Returns an event of one hour whose target needs {@code deviceCount} devices. */
+    EventSpec.Builder createSpec(String eventId, int deviceCount, int priority) {
+        return EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setRevision(1)
+                .setTargetWatts((long) deviceCount * RATED_WATTS)
+                .setPriority(priority)
+                .setStartMillis(nowMillis)
+                .setEndMillis(nowMillis + 3_600_000);
+    }
+
+    void deliverSpec(EventSpec.Builder spec) {
+        applyEntry(createEntry().setEventSpec(spec));
+    }
+
+    /** Delivers {@code spec}, runs one round, and returns the number of assigned devices. */
+    @CanIgnoreReturnValue
+    int dispatchEvent(EventSpec.Builder spec) {
+        deliverSpec(spec);
+        return runRound(spec.getEventId());
+    }
+
+    /** Returns the number of assigned devices after the round. */
+    @CanIgnoreReturnValue
+    int runRound(String eventId) {
+        applyRound(planRound(eventId));
+        return getEvent(eventId).assignedDevices().getCardinality();
+    }
+
+    RoundEntry planRound(String eventId) {
+        return planner.planRound(getEvent(eventId), nowMillis, random.nextLong());
+    }
+
+    void applyRound(RoundEntry round) {
+        applyEntry(createEntry().setRound(round));
+    }
+
+    CapacityQuote quoteCapacity(EventSpec.Builder spec) {
+        return planner.quoteCapacity(spec.build(), nowMillis);
+    }
+
+    RegionEvent getEvent(String eventId) {
+        return state.findEvent(eventId).orElseThrow();
+    }
+
+    Strata getStrata(String eventId) {
+        return Strata.fromDesign(getEvent(eventId).design());
+    }
+
+    void applyChange(RegistryChange.Builder change) {
+        applyEntry(createEntry().setRegistryChange(change.setCenterSequence(++centerSequence)));
+    }
+
+    private ControlEntry.Builder createEntry() {
+        return RegionStateMachine.createEntry(nowMillis);
+    }
+
+    private void applyEntry(ControlEntry.Builder entry) {
+        ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+        checkState(result.getRejection() == Rejection.REJECTION_NONE, "%s", result.getDetail());
+    }
+}
