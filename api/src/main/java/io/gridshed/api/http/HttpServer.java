@@ -48,15 +48,18 @@ public final class HttpServer implements AutoCloseable {
     private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
     private static final String BEARER_PREFIX = "Bearer ";
     private static final long MIN_DISCARD_LIMIT_BYTES = 64 << 20;
+    private static final int ACCEPT_QUEUE_LENGTH = 1024;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     private final Authenticator authenticator;
     private final MeterRegistry metrics;
+    private final HttpConnections connections;
     private final Javalin javalin;
 
     private HttpServer(NodeContext context, Authenticator authenticator, List<Route> routes) {
         this.authenticator = authenticator;
         metrics = context.metrics();
+        connections = new HttpConnections(context.timeSource());
         javalin = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
@@ -89,12 +92,15 @@ public final class HttpServer implements AutoCloseable {
             List<Route> routes) {
         var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
-        List<Route> guardedRoutes =
-                routes.stream().map(route -> requireCaughtUp(route, logs)).toList();
+        var admission = new RequestAdmission();
+        List<Route> guardedRoutes = routes.stream()
+                .map(route -> requireCaughtUp(admission.limitRoute(route), logs))
+                .toList();
         List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
         allRoutes.addAll(ConsoleFiles.createRoutes());
         var server = new HttpServer(context, authenticator, allRoutes);
         server.javalin.start();
+        server.connections.scheduleChecks(server.javalin.jettyServer().server().getScheduler());
         return server;
     }
 
@@ -120,7 +126,7 @@ public final class HttpServer implements AutoCloseable {
         });
     }
 
-    private static void addTlsConnector(JavalinConfig config, NodeContext context) {
+    private void addTlsConnector(JavalinConfig config, NodeContext context) {
         String nodeId = context.node().id();
         var tls = new SslContextFactory.Server();
         tls.setSslContext(KeyFiles.createServerContext(
@@ -130,10 +136,12 @@ public final class HttpServer implements AutoCloseable {
         config.jetty.addConnector((server, http) -> {
             // The node has one certificate, and the client checks its names.
             http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
-            var connector = new ServerConnector(
-                    server, 1, 1, new SslConnectionFactory(tls, "http/1.1"), new HttpConnectionFactory(http));
+            var tlsFactory = new SslConnectionFactory(tls, "http/1.1");
+            tlsFactory.addBean(connections);
+            var connector = new ServerConnector(server, 1, 1, tlsFactory, new HttpConnectionFactory(http));
             connector.setHost(address.getHostString());
             connector.setPort(address.getPort());
+            connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
             connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
             return connector;
         });
@@ -147,6 +155,7 @@ public final class HttpServer implements AutoCloseable {
         long maxDiscardedBytes = 0;
         try {
             var request = new Request(exchange, route, authorizeRequest(route, exchange));
+            connections.startRequest(exchange);
             maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
@@ -155,6 +164,7 @@ public final class HttpServer implements AutoCloseable {
             discardBody(exchange, maxDiscardedBytes);
             sendProblem(e, exchange);
         }
+        connections.finishRequest(exchange);
         sample.stop(metrics.timer(
                 "gridshed.http.requests",
                 "method",
@@ -224,6 +234,9 @@ public final class HttpServer implements AutoCloseable {
         exchange.res().resetBuffer();
         if (problem.hasType(ProblemType.UNAUTHENTICATED)) {
             exchange.header("WWW-Authenticate", "Bearer");
+        }
+        if (problem.hasType(ProblemType.OVERLOADED)) {
+            exchange.header("Retry-After", "1");
         }
         exchange.status(problem.status()).contentType(Problem.MEDIA_TYPE);
         try {

@@ -1,10 +1,11 @@
 package io.gridshed.api.http;
 
+import io.gridshed.api.format.InvalidInputException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** A request body that fails as soon as it is known to exceed its limit. */
+/** A request body that fails as soon as it is known to exceed its limit. A failed read is the client's error too. */
 final class LimitedBody extends FilterInputStream {
     private final long maxBytes;
     private long byteCount;
@@ -18,16 +19,18 @@ final class LimitedBody extends FilterInputStream {
 
     @Override
     public int read() throws IOException {
-        int value = super.read();
-        if (value >= 0) {
-            checkSize(++byteCount, maxBytes);
-        }
-        return value;
+        byte[] value = new byte[1];
+        return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-        int readCount = super.read(buffer, offset, length);
+        int readCount;
+        try {
+            readCount = super.read(buffer, offset, length);
+        } catch (IOException e) {
+            throw new InvalidInputException("The request body ended after " + byteCount + " bytes: " + e, e);
+        }
         byteCount += Math.max(readCount, 0);
         checkSize(byteCount, maxBytes);
         return readCount;

@@ -13,6 +13,7 @@ public enum ProblemType {
     CONFIRMATION_REQUIRED(409, "The request needs explicit confirmation"),
     REQUEST_TOO_LARGE(413, "The request is too large"),
     IDEMPOTENCY_KEY_REUSED(422, "The idempotency key belongs to a different request"),
+    OVERLOADED(429, "Too many requests of this kind"),
     INTERNAL_ERROR(500, "Internal error"),
     UNAVAILABLE(503, "The service is unavailable"),
     PENDING(503, "The change is committed, but not yet in effect in every region"),

@@ -156,7 +156,9 @@ final class ApiTransport implements AutoCloseable {
     }
 
     private static boolean isRetryable(Problem problem) {
-        return problem.hasType(ProblemType.UNAVAILABLE) || problem.hasType(ProblemType.OUTCOME_UNKNOWN);
+        return problem.hasType(ProblemType.OVERLOADED)
+                || problem.hasType(ProblemType.UNAVAILABLE)
+                || problem.hasType(ProblemType.OUTCOME_UNKNOWN);
     }
 
     private HttpRequest buildRequest(URI node, ApiRequest request) {

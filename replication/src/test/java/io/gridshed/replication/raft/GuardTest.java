@@ -14,12 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
@@ -42,6 +44,7 @@ class GuardTest {
     private InboundGuard inbound;
     private OutboundGuard outbound;
     private int forwardedCount;
+    private AppendEntriesRequestProto forwardedAppend;
     private long nowNanos;
     private Duration replyDelay = Duration.ZERO;
 
@@ -133,10 +136,32 @@ class GuardTest {
                 .withMessageContaining("is below minimumTerm");
     }
 
+    /** With the flag, a voter that started on an empty directory would never vote. */
+    @Test
+    void clearsTheInitializingFlagForAVoter() throws IOException {
+        inbound.appendEntries(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader("n0"))
+                .setLeaderTerm(MINIMUM_TERM)
+                .setInitializing(true)
+                .build());
+
+        assertThat(forwardedAppend.getInitializing()).isFalse();
+    }
+
     private <T> T createFake(Class<T> type) {
-        return Reflection.newProxy(type, (_, method, _) -> {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
             if (method.getReturnType() == RaftPeerId.class) {
                 return RaftPeerId.valueOf("n0");
+            }
+            if (method.getReturnType() == RaftPeer.class) {
+                return RaftPeer.newBuilder().setId("n0").build();
+            }
+            if (method.getReturnType().isInterface()) {
+                return createFake(method.getReturnType());
+            }
+            if (arguments[0] instanceof AppendEntriesRequestProto append) {
+                forwardedAppend = append;
+                return CompletableFuture.completedFuture(null);
             }
             forwardedCount++;
             nowNanos += replyDelay.toNanos();

@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.mqtt;
 
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
@@ -7,6 +8,7 @@ import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.region.gateway.shard.BarrierWait;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -21,18 +23,13 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Handles a connection until its CONNECT packet has authenticated a device, then hands it to {@link DeviceConnection}. */
 final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(LoginHandler.class);
-
-    /** For the TLS handshake and the CONNECT packet together. */
-    private static final int LOGIN_TIMEOUT_SECONDS = 15;
 
     /** Replaces a longer keep alive, and 0, so that the connections of vanished devices end. */
     private static final int MAX_KEEP_ALIVE_SECONDS = 600;
@@ -44,33 +41,35 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     private final GatewayCore core;
     private final ConnectionTable table;
+    private final ConnectionBudget<Channel> budget;
     private final byte[] deviceSecret;
     private final long connectionNumber;
-    private @Nullable Future<?> loginTimeout;
     private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>(0);
     private boolean hasConnectPacket;
     private boolean isRefused;
 
-    LoginHandler(GatewayCore core, ConnectionTable table, byte[] deviceSecret, long connectionNumber) {
+    LoginHandler(
+            GatewayCore core,
+            ConnectionTable table,
+            ConnectionBudget<Channel> budget,
+            byte[] deviceSecret,
+            long connectionNumber) {
         this.core = core;
         this.table = table;
+        this.budget = budget;
         this.deviceSecret = deviceSecret;
         this.connectionNumber = connectionNumber;
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        Runnable closeChannel = () -> {
-            var _ = context.close();
-        };
-        loginTimeout = context.executor().schedule(closeChannel, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        Channel channel = context.channel();
+        budget.addConnection(channel);
+        channel.closeFuture().addListener(_ -> budget.removeConnection(channel));
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        if (loginTimeout != null) {
-            loginTimeout.cancel(false);
-        }
         while (!earlyPackets.isEmpty()) {
             // Without an accepted login, the end of the pipeline releases the packet.
             context.fireChannelRead(earlyPackets.removeFirst());
@@ -123,12 +122,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                                 BARRIER_POLL_MILLIS,
                                 TimeUnit.MILLISECONDS);
             }
-            case TIMED_OUT ->
-                refuseLogin(
-                        context,
-                        isVersion5(connect)
-                                ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5
-                                : MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE);
+            case TIMED_OUT -> refuseAsUnavailable(context, connect);
             case COMPLETED -> {
                 if (!tryAcceptLogin(context, connect)) {
                     core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
@@ -154,6 +148,11 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                 || !MqttBinding.isPasswordValid(
                         new DeviceKeyDeriver(deviceSecret).deriveKey(deviceId, keyGeneration), password)) {
             return false;
+        }
+        if (!budget.tryActivate(context.channel())) {
+            core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+            refuseAsUnavailable(context, connect);
+            return true;
         }
         int requestedSeconds = connect.variableHeader().keepAliveTimeSeconds();
         int keepAliveSeconds =
@@ -202,6 +201,14 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
                     }
                 })
                 .build();
+    }
+
+    private void refuseAsUnavailable(ChannelHandlerContext context, MqttConnectMessage connect) {
+        refuseLogin(
+                context,
+                isVersion5(connect)
+                        ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5
+                        : MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE);
     }
 
     private void refuseLogin(ChannelHandlerContext context, MqttConnectReturnCode code) {

@@ -1,5 +1,6 @@
 package io.gridshed.region.gateway.mqtt;
 
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
@@ -24,8 +25,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The MQTT port. Its own threads do TLS, framing and JSON, so that handshakes never delay a shard; they pass decoded
@@ -37,6 +38,9 @@ public final class MqttTransport implements AutoCloseable {
 
     private static final int ACCEPT_QUEUE_LENGTH = 4096;
 
+    /** For the TLS handshake and the CONNECT packet together. */
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
+
     /** Bytes that the kernel's send buffer had no room for. */
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(4096, 8192);
 
@@ -47,7 +51,7 @@ public final class MqttTransport implements AutoCloseable {
     private final SslContext tlsContext;
     private final EventLoopGroup eventLoops;
     private final ConnectionTable table = new ConnectionTable();
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionBudget<Channel> budget;
 
     private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext, SocketProvider provider) {
         this.core = core;
@@ -58,6 +62,16 @@ public final class MqttTransport implements AutoCloseable {
                 new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
                 provider.createIoHandlerFactory(
                         () -> new BatchingSelectStrategy(core.getSettings().pollIntervalMs())));
+        budget = new ConnectionBudget<>(
+                () -> ConnectionBudget.Limits.computeMqttLimits(
+                        ConnectionBudget.readOpenFileLimit(), core.getSettings().maxMqttConnectionCount()),
+                LOGIN_TIMEOUT,
+                System::nanoTime,
+                channel -> {
+                    core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+                    var _ = channel.close();
+                });
+        var _ = eventLoops.scheduleWithFixedDelay(budget::closeExcessConnections, 1, 1, TimeUnit.SECONDS);
     }
 
     /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
@@ -99,7 +113,7 @@ public final class MqttTransport implements AutoCloseable {
 
     /** Returns the number of open connections, authenticated or not. */
     public int getConnectionCount() {
-        return connectionCount.get();
+        return budget.getConnectionCount();
     }
 
     @Override
@@ -108,12 +122,6 @@ public final class MqttTransport implements AutoCloseable {
     }
 
     private void initializeConnection(Channel channel) {
-        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > core.getSettings().maxMqttConnectionCount()) {
-            core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
-            var _ = channel.close();
-            return;
-        }
         channel.pipeline()
                 .addLast(
                         tlsContext.newHandler(channel.alloc()),
@@ -122,6 +130,7 @@ public final class MqttTransport implements AutoCloseable {
                         new LoginHandler(
                                 core,
                                 table,
+                                budget,
                                 deviceSecret,
                                 channel.attr(CONNECTION_NUMBER).get()));
     }

@@ -19,7 +19,7 @@ import static io.gridshed.protocol.message.Limits.checkRange;
  * @param maxPushesPerS the pace of a node's pushes, retransmissions included
  * @param deviceRequestsPerS the sustained rate of requests that a port of a node accepts from one device
  * @param deviceRequestBurst the number of requests that one device may send at once
- * @param maxMqttConnectionCount the number of MQTT connections above which a node refuses new ones
+ * @param maxMqttConnectionCount the number of MQTT connections above which a node refuses new ones, even if its open-file limit allows more
  */
 public record GatewaySettings(
         int shardCount,
@@ -36,7 +36,7 @@ public record GatewaySettings(
     public static final String SECTION = "gateway";
 
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 18_000);
+            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 10_000_000);
 
     /** Which of a device's two nodes push. journal/gateway-push.md compares the modes. */
     public enum PushMode {

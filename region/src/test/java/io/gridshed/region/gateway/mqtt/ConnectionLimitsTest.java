@@ -3,14 +3,17 @@ package io.gridshed.region.gateway.mqtt;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.region.gateway.SimulatedGateway;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,13 +27,19 @@ class ConnectionLimitsTest {
 
     private final SimulatedGateway gateway = new SimulatedGateway();
     private final EmbeddedChannel channel = new EmbeddedChannel();
+    private long nowNanos;
+    private final ConnectionBudget<Channel> budget = new ConnectionBudget<>(
+            () -> new ConnectionBudget.Limits(100, 100), Duration.ofSeconds(15), () -> nowNanos, connection -> {
+                var _ = connection.close();
+            });
 
     @BeforeEach
     void acceptConnection() {
         gateway.completeBarrier();
         channel.freezeTime();
         channel.pipeline()
-                .addLast(new LoginHandler(gateway.getCore(), new ConnectionTable(), gateway.getDeviceSecret(), 1));
+                .addLast(new LoginHandler(
+                        gateway.getCore(), new ConnectionTable(), budget, gateway.getDeviceSecret(), 1));
     }
 
     @Test
@@ -86,6 +95,8 @@ class ConnectionLimitsTest {
     }
 
     private void advanceTime(long durationMillis) {
+        nowNanos += Duration.ofMillis(durationMillis).toNanos();
+        budget.closeExcessConnections();
         gateway.advanceClock(durationMillis);
         channel.advanceTimeBy(durationMillis, TimeUnit.MILLISECONDS);
         channel.runScheduledPendingTasks();

@@ -7,11 +7,13 @@ import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUS
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.region.gateway.SimulatedGateway;
 import io.gridshed.region.gateway.shard.GatewayCounter;
 import io.gridshed.region.gateway.shard.GatewayShard;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -22,6 +24,7 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,10 @@ class LoginTest {
 
     private final SimulatedGateway gateway = new SimulatedGateway();
     private final ConnectionTable table = new ConnectionTable();
+    private final ConnectionBudget<Channel> budget = new ConnectionBudget<>(
+            () -> new ConnectionBudget.Limits(100, 100), Duration.ofSeconds(15), () -> 0, connection -> {
+                var _ = connection.close();
+            });
 
     @Test
     void judgesNoKeyBeforeItHasCaughtUp() {
@@ -95,7 +102,7 @@ class LoginTest {
 
     private EmbeddedChannel openChannel() {
         return new EmbeddedChannel(
-                new MqttDecoder(), new LoginHandler(gateway.getCore(), table, gateway.getDeviceSecret(), 1));
+                new MqttDecoder(), new LoginHandler(gateway.getCore(), table, budget, gateway.getDeviceSecret(), 1));
     }
 
     private EmbeddedChannel logIn() {

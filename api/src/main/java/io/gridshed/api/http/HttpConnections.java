@@ -1,0 +1,62 @@
+package io.gridshed.api.http;
+
+import io.gridshed.api.node.ConnectionBudget;
+import io.gridshed.core.time.TimeSource;
+import io.javalin.http.Context;
+import java.time.Duration;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/** Applies a {@link ConnectionBudget} to the TLS connections of the HTTPS port. */
+final class HttpConnections implements Connection.Listener {
+    /** For the TLS handshake and the first request with a valid token. */
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final ConnectionBudget<EndPoint> budget;
+
+    HttpConnections(TimeSource timeSource) {
+        budget = new ConnectionBudget<>(
+                () -> ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()),
+                LOGIN_TIMEOUT,
+                timeSource::getMonotonicNanos,
+                EndPoint::close);
+    }
+
+    /** Repeats until {@code scheduler} stops. */
+    void scheduleChecks(Scheduler scheduler) {
+        scheduler.schedule(() -> scheduleChecks(scheduler), CHECK_INTERVAL);
+        budget.closeExcessConnections();
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+        budget.addConnection(connection.getEndPoint());
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        budget.removeConnection(connection.getEndPoint());
+    }
+
+    /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
+    void startRequest(Context exchange) {
+        if (!budget.tryActivate(getSocketEndPoint(exchange))) {
+            exchange.header("Connection", "close");
+        }
+    }
+
+    void finishRequest(Context exchange) {
+        budget.markIdle(getSocketEndPoint(exchange));
+    }
+
+    private static EndPoint getSocketEndPoint(Context exchange) {
+        Connection connection = ServletContextRequest.getServletContextRequest(exchange.req())
+                .getConnectionMetaData()
+                .getConnection();
+        return ((EndPoint.Wrapper) connection.getEndPoint()).unwrap();
+    }
+}
