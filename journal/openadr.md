@@ -50,7 +50,7 @@ A pending `POST` does get 201, since a retry without an idempotency key would sh
 | `0001-01-01`, the User Guide's "now", is not a valid `date-time` under the schema. | Accepted, and served as `0001-01-01T00:00:00Z`. |
 | "Now" names no instant. The time of the first poll would rerun an old event after an outage, and the time of each amendment would restart the steps. | The `modificationDateTime` of the first such revision. |
 | The User Guide's descriptors lack the required `objectType`. | Filled in. |
-| `PT0S` is the schema's default for an event's own `duration`. | Means "absent", except with the start `0001-01-01`. |
+| `PT0S` is the schema's default for an event's own `duration`. | Means "absent". See the corrections below. |
 
 ## What was run
 
@@ -70,6 +70,19 @@ file, with `date-time` formats and the payload enumerations. It is not in the re
 ElaadNL's `openadr3-client` (commit 0ec28b8) worked at the first attempt for tokens, programs and events. All 3 of its request bodies
 violate the schema, with `null` for absent fields that are not nullable, so a strict server would refuse it. Its report
 model accepts only `EVENT_PAYLOAD_DESCRIPTOR` in a report's descriptors, so it cannot read ours. We kept to the schema.
+
+## Corrections after the first release
+
+The first mock server returned every target and pages of 50, so it confirmed our reading instead of testing it. The mock now
+hides targets as the Definition's section on object privacy requires.
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| A query by `utility-a` hid `feeder:F-1`, so the whole fleet was in scope | Query by every feeder of the registry: thousands of targets per poll. Refuse all targeted events: the feature is lost. | Query by the grants in `/vens` and `/resources`, 20 per request, and merge. Several requests are no snapshot, so the merge is read twice. `GET /events/ID` takes no targets, so its answer keeps the stored ones. |
+| The 8 h bound of `P9999Y` counted from the document's start, so an old setpoint was acknowledged and dropped | Count from each amendment: lowering a target would lengthen the event and trip the duration guard. | Count from the dispatch event's start. |
+| An endless daily schedule was cut to its first 8 h | One event with 1 kW between the peaks curtails a home all day. One event per occurrence needs a scheduler whose refusals nobody receives. | Refuse it. |
+| `duration: PT0S` with the start "now" was a cancel | Always "absent": a client that cancels by setting the start and this duration would restart the curtailment. | Compare with the stored revision, and refuse the one change that fits both readings. |
+| A replacement lost opt-outs and regional cancels | Copy them at the center: that misses those which a cut-off region has not reported, and those which name the old identifier later. Amend in place: a new scope would invalidate the control group. | The replacement lists the events that it replaces, and each region resolves the list itself. |
 
 ## Device clients
 

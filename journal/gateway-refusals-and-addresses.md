@@ -1,0 +1,34 @@
+# Gateway: when to refuse a device, and from which address to answer
+
+The options were compared by reasoning; only the chosen ones were built.
+
+## Refusals need a barrier too
+
+Sync replies waited for a read barrier, but a login was checked against whatever the registry held. A restarted node without
+a quorum answered a valid key with "bad password", after which MQTT clients stop retrying.
+
+| Option | Result |
+|---|---|
+| Open the ports after the catch-up | Handshakes could no longer overlap the election after a power loss. A node that lags later still refuses a new device. |
+| "Unavailable" until the first barrier | The second fault remains. |
+| **Refuse only after a barrier that started after the request** | Chosen. A valid key on a caught-up node waits for nothing. Wrong keys share the syncs' barriers, at most one per 150 ms. |
+
+The opposite error was there too: a node that replays its log accepts a key that a later entry revokes. So uploads, opt-outs and
+MQTT logins need one barrier since the start. A first version left that barrier to the first sync, which would have deferred
+for ever the uploads of a client that never syncs; the shards now request it themselves. The HTTP routes already had such a guard.
+
+## The source address of a datagram
+
+With `bind_host: 0.0.0.0`, a hello to 127.0.0.2 was answered from 127.0.0.1. A home router drops that.
+
+| Option | Result |
+|---|---|
+| `IP_PKTINFO` | The usual solution, but neither Netty's transports nor the JDK expose it. |
+| Bind only `public_host` | Fails behind NAT, and where the host's own name resolves to 127.0.1.1. |
+| **Sockets per local address, beside the wildcard** | Chosen. A session stores the address's index in one more byte. An address that the host gains after the start is still answered from the wildcard. |
+
+## Two units with one key
+
+Comparing `uptime_ms` between syncs would tell two units from a reboot, but needs 8 bytes per device and misses units that
+booted together. A counter of replaced sessions needs no state. Its limit: reboots count too, so one pair is visible on a
+test bench or a quiet node, and not in the rate of a large fleet without the debug log.
