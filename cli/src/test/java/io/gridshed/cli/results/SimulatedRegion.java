@@ -25,6 +25,7 @@ import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.verification.Verifier;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.InMemoryLog;
@@ -78,6 +79,13 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     final String name;
     final ResultStore store;
     final InMemoryLog log;
+
+    /** Applies to the next enrollment. */
+    MeteringKind metering = MeteringKind.METERED;
+
+    /** The part of each new event that precedes its start. */
+    Duration rampIn = Duration.ZERO;
+
     private final RegionStateMachine state = new RegionStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
     private volatile long nowMillis = START.toEpochMilli();
@@ -105,6 +113,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
             enrollment.addDevices(DeviceRecord.newBuilder()
                     .setDeviceId(getDeviceId(index))
                     .setRatedWatts(3000)
+                    .setMeteringKind(metering.ordinal())
                     .setHomeId(homePrefix + "-" + name + index / 6)
                     .setFeeder(index % 2 == 0 ? "harbor" : "=A1"));
         }
@@ -118,7 +127,8 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
                 .setRevision(1)
                 .setTargetWatts(1000)
                 .setPriority(priority)
-                .setStartMillis(nowMillis)
+                .setStartMillis(nowMillis + rampIn.toMillis())
+                .setRampInMillis(rampIn.toMillis())
                 .setEndMillis(nowMillis + length.toMillis())));
         addDevices(eventId, deviceIndexes);
     }

@@ -3,6 +3,7 @@ package io.gridshed.simulator.dispatch;
 import com.google.common.math.Stats;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.simulator.appliance.MeterSettings;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,8 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         OVERLAPPING,
         /** An emergency takes devices from the first event. */
         DISPLACING,
+        /** An emergency takes the rebounding devices that a lower target of the first event has released. */
+        AFTER_AMEND,
         /** The second event starts 30 s after the first has finished. */
         BACK_TO_BACK,
         /** The second event starts 5 minutes after the first has finished, during its rebound. */
@@ -107,7 +110,7 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         var verified = new VerifiedLoop(fleet, deviceCount, seed);
         runTimeline(verified.loop, verified.region);
         verified.loop.runUntil(RUN_SECONDS);
-        return verified.verifyEvents(intervalSeconds);
+        return verified.verifyEvents(intervalSeconds, MeterSettings.EXACT);
     }
 
     private void runTimeline(ClosedLoop loop, LoopRegion region) {
@@ -117,6 +120,12 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
                 loop.submitEvent(
                         prepareEvent(loop, "E2", 200, 440, 1130).setPriority(timeline == Timeline.DISPLACING ? 90 : 0));
+            }
+            case AFTER_AMEND -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 600, 70, 1010));
+                loop.runUntil(400);
+                loop.amendTarget("E1", 150.0 * deviceCount);
+                loop.submitEvent(prepareEvent(loop, "E2", 400, 520, 1130).setPriority(90));
             }
             case BACK_TO_BACK, AFTER_REST -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 300, 70, 650));

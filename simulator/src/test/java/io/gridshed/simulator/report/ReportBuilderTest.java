@@ -166,6 +166,36 @@ class ReportBuilderTest {
     }
 
     @Test
+    void extendsTheWindowOfARegionThatMissedAnEarlierEnd() throws IOException {
+        addRequest("a", "submit_event", 40, "acknowledged", "end_us: " + toMicros(280));
+        addRequest("b", "amend_event", 70, "pending", "effective_regions: [north], end_us: " + toMicros(100));
+        addRegionalResult("north", 220);
+        addRegionalResult("east", 220);
+
+        assertThat(buildReport().events().getFirst().trueShedKilowattHours()).isCloseTo(60 + 180, within(1e-9));
+    }
+
+    @Test
+    void addsTheSuppressedReboundOfFinishedEventsOnly() throws IOException {
+        addRequest("a", "finished", "submit_event", 0, "acknowledged", "hard_end_us: " + toMicros(30));
+        addRequest("b", "concurrent", "submit_event", 0, "acknowledged", "hard_end_us: " + toMicros(50));
+        addRequest("c", "submit_event", 40, "acknowledged", "");
+        history.appendRecord(
+                HistoryFile.TRUTH,
+                new TruthRecord(
+                        "E1",
+                        "north",
+                        START_SECONDS + 60,
+                        new double[] {1000},
+                        Map.of("finished", new double[] {200}, "concurrent", new double[] {30})));
+
+        assertThat(buildReport().events())
+                .filteredOn(event -> event.eventId().equals("E1"))
+                .extracting(Report.Event::trueShedKilowattHours)
+                .containsExactly(1.2);
+    }
+
+    @Test
     void endsTheWindowWhenARetriedCancelTookEffect() throws IOException {
         addRequest("a", "submit_event", 40, "acknowledged", "");
         addRequest("b", "cancel_event", 90, "unknown", "");
@@ -204,8 +234,14 @@ class ReportBuilderTest {
     }
 
     private void addRequest(String requestId, String action, int atSeconds, String outcome, String otherKeys) {
-        String yaml = "{request_id: %s, action: %s, event_id: E1, sent_us: %d, received_us: %d, outcome: %s, %s}"
-                .formatted(requestId, action, toMicros(atSeconds), toMicros(atSeconds + 1), outcome, otherKeys);
+        addRequest(requestId, "E1", action, atSeconds, outcome, otherKeys);
+    }
+
+    private void addRequest(
+            String requestId, String eventId, String action, int atSeconds, String outcome, String otherKeys) {
+        String yaml = "{request_id: %s, action: %s, event_id: %s, sent_us: %d, received_us: %d, outcome: %s, %s}"
+                .formatted(
+                        requestId, action, eventId, toMicros(atSeconds), toMicros(atSeconds + 1), outcome, otherKeys);
         history.appendRecord(HistoryFile.OPERATOR, FleetFixtures.parseYaml(yaml, OperatorRecord.class));
     }
 

@@ -1,0 +1,169 @@
+package io.gridshed.cli.results;
+
+import static io.gridshed.cli.results.SimulatedRegion.START;
+import static io.gridshed.cli.results.SimulatedRegion.TREATED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.RampShed;
+import io.gridshed.core.verification.ResultFlag;
+import io.gridshed.protocol.message.MeteringKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What published results say about their coverage, their ramps and their method. */
+class ResultMethodTest {
+    @TempDir
+    private Path directory;
+
+    private ResultCluster cluster;
+    private SimulatedRegion north;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new ResultCluster(directory.resolve("cluster"), "north");
+        north = cluster.regions.getFirst();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void showsTheCoverageOfAnUnfinishedWindowWithEveryTotal() {
+        north.startEvent("E1", Duration.ofMinutes(90), 0, TREATED);
+        north.advanceTime(Duration.ofMinutes(91));
+        north.addReadings(ResultCluster.createReadings().stream()
+                .filter(reading -> reading.hour() < 1)
+                .toList());
+
+        assertThat(List.of(
+                        runCommand("request", "E1"),
+                        runCommand("show"),
+                        runCommand("show", "E1", "--region", "north"),
+                        runCommand(
+                                "statement",
+                                "--from",
+                                START,
+                                "--to",
+                                "2026-09-01T00:00Z",
+                                "--output",
+                                directory.resolve("august")),
+                        cluster.runResultsCommand("diff", "E1").err(),
+                        exportAndAudit("E1")))
+                .allMatch(text -> text.contains(
+                        "covers 50.0% of the devices' intervals, and the window's last interval had not ended"));
+
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(ResultCluster.createReadings());
+
+        assertThat(runCommand("request", "E1")).contains("Shed 8.000 kWh").doesNotContain("covers");
+        assertThat(runCommand("diff", "E1")).contains("readings_added").doesNotContain("parameters_changed");
+    }
+
+    @Test
+    void labelsTheShedOfDevicesWithoutAMeterAsEstimated() {
+        north.metering = MeteringKind.RUNTIME;
+        north.enrollDevices("home");
+        cluster.runEvent(ResultCluster.createReadings());
+
+        assertThat(runCommand("request", "E1")).contains("8.000 kWh estimated from runtime");
+    }
+
+    /** Device 5 is in no stratum, and so has no controls of its own. */
+    @Test
+    void provesAndAuditsARampInAndPooledControls() {
+        List<Integer> devices = new ArrayList<>(TREATED);
+        devices.add(5);
+        north.rampIn = Duration.ofHours(1);
+        north.startEvent("E1", Duration.ofHours(2), 0, devices);
+        north.advanceTime(Duration.ofHours(2));
+        north.addReadings(ResultCluster.createReadings());
+        north.addReadings(List.of(new Reading(5, 0, 0), new Reading(5, 1, 0)));
+
+        RegionalManifest manifest =
+                cluster.client.requestVersion("E1").regions().getFirst().manifest();
+        DeviceProof pooled = cluster.client.readProof(manifest, "north5");
+
+        assertThat(cluster.client
+                        .readProof(manifest, "north" + TREATED.getFirst())
+                        .row()
+                        .ramps())
+                .isEqualTo(new RampShed(500, 0));
+        assertThat(pooled.row().flags()).contains(ResultFlag.POOLED_CONTROLS);
+        assertThat(runCommand("proof", "E1", "north5")).containsPattern("16:00Z +ramp_in +0 +1500");
+        assertThat(exportAndAudit("E1")).contains("ramp-in 5.500", "no confidence interval for 1.500");
+    }
+
+    @Test
+    void restatesMethodVersion1TogetherWithTheEventsThatShareItsDevices() {
+        north.startEvent("E1", Duration.ofHours(2), 0, TREATED);
+        north.advanceTime(Duration.ofMinutes(90));
+        north.startEvent("E2", Duration.ofMinutes(30), 1, TREATED);
+        north.advanceTime(Duration.ofMinutes(30));
+        north.addReadings(ResultCluster.createReadings());
+        MethodVersion1Results.publishVersion(cluster, north, "E1");
+        MethodVersion1Results.publishVersion(cluster, north, "E2");
+        waitForVersionCount("E1", 1);
+        waitForVersionCount("E2", 1);
+        assertThat(runCommand("proof", "E1", "north" + TREATED.getFirst())).doesNotContain("ramp_in_shed_wh");
+
+        ResultVersion restated = cluster.client.requestVersion("E1");
+
+        assertThat(restated.event().manifest().reason()).contains("the method version changed from 1 to 2");
+        assertThat(runCommand("diff", "E1")).contains("method_version_changed");
+        assertThat(exportAndAudit("E1")).contains("Shed ");
+        waitForVersionCount("E2", 2);
+        long laterShedWh = cluster.client
+                .listVersions("E2")
+                .getLast()
+                .event()
+                .manifest()
+                .totals()
+                .shedWh();
+        assertThat(restated.event().manifest().totals().shedWh() + laterShedWh)
+                .as("the shed of both hours, counted once")
+                .isEqualTo(cluster.client
+                        .listVersions("E1")
+                        .getFirst()
+                        .event()
+                        .manifest()
+                        .totals()
+                        .shedWh());
+    }
+
+    private void waitForVersionCount(String eventId, int count) {
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> cluster.client.listVersions(eventId).size() == count);
+    }
+
+    private String exportAndAudit(String eventId) {
+        Path export = directory.resolve("export");
+        runCommand("export", eventId, "--output", export);
+        return CommandOutput.runCommand(
+                        "results",
+                        "audit",
+                        export,
+                        "--public-key",
+                        directory.resolve("cluster/secrets/results-public.pem"),
+                        "--newest-hash",
+                        cluster.client.listVersions(eventId).getLast().event().hash())
+                .getSuccessfulOutput();
+    }
+
+    private String runCommand(Object... arguments) {
+        return cluster.runResultsCommand(arguments).getSuccessfulOutput();
+    }
+}

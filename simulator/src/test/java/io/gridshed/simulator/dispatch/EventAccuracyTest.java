@@ -1,0 +1,33 @@
+package io.gridshed.simulator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class EventAccuracyTest {
+    /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
+    @ParameterizedTest
+    @EnumSource
+    void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
+        // In the interval that both events commanded, the rebound that the second one suppresses is not credited.
+        int maxErrorPercent = timeline == Timeline.BACK_TO_BACK ? 10 : 5;
+        for (var outcome : new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2)) {
+            for (VerifiedLoop.Comparison trial : outcome.trials()) {
+                ResultTotals totals = trial.totals();
+                var rampTolerance = within(0.03 * trial.trueShedWh());
+
+                assertThat((double) totals.shedWh())
+                        .isCloseTo(trial.trueShedWh(), within(3.5 * (double) totals.standardErrorWh()));
+                assertThat((double) totals.shedWh()).isCloseTo(trial.trueShedWh(), withinPercentage(maxErrorPercent));
+                assertThat(totals.coverage().lacksIntervals()).isFalse();
+                assertThat((double) totals.ramps().rampInShedWh()).isCloseTo(trial.trueRampInWh(), rampTolerance);
+                assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
+            }
+        }
+    }
+}
