@@ -1,9 +1,12 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.Map;
@@ -126,15 +129,28 @@ final class DeviceSelector {
         index.indexChanges(event, state);
 
         Strata strata = index.getStrata();
+        var overlap = overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap());
+        overlap.usedByOthers().andNot(findLastReleased(event, index, overlap.usedByOthers()));
         Availability availability = createAvailability(
                 spec,
                 strata,
                 index.getHoldout(),
-                overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap()),
+                overlap,
                 state.filterEligibleDevices(
                         spec, RoaringBitmap.andNot(strata.getCandidates(), event.assignedDevices()), nowMillis),
                 isProvisional(scan, strata, nowMillis));
         return new Selection(index, availability, lateDesign);
+    }
+
+    /** Returns those of {@code devices} whose newest command is a release by {@code event}, which bears their rebound. */
+    private RoaringBitmap findLastReleased(RegionEvent event, EventIndex index, RoaringBitmap devices) {
+        RoaringBitmap released = RoaringBitmap.and(devices, event.selectedDevices());
+        released.andNot(event.assignedDevices());
+        return Bitmaps.filterBitmap(released, deviceIndex -> {
+            AssignmentChange release = event.changes().get(index.getLastChangeIndex(deviceIndex));
+            return release.cause() != AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT
+                    && release.logIndex() == state.getShadows().getCommandIndex(deviceIndex);
+        });
     }
 
     /** The rising thresholds keep the number of strata small when devices arrive a few at a time. */
@@ -165,7 +181,8 @@ final class DeviceSelector {
         RoaringBitmap heldOut = holdout.minimumDevices().clone();
         for (int i = 0; i < strata.getStratumCount(); i++) {
             // The shed of a stratum without controls cannot be measured, so only an emergency draws on it.
-            if (overlap.usedByOthers().contains(strata.getMembers(i))) {
+            if (RoaringBitmap.intersects(strata.getMembers(i), overlap.usedByOthers())
+                    && !RoaringBitmap.intersects(strata.getMembers(i), holdout.minimumDevices())) {
                 heldOut.or(strata.getMembers(i));
             }
         }
