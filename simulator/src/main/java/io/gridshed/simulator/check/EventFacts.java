@@ -39,7 +39,10 @@ final class EventFacts {
     @Nullable
     String scopeFeeder;
 
-    private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
+    /** All regions of the event, or none if no acknowledged submit or cancel has named them. */
+private final Set<String> eventRegions = new HashSet<>();
+
+private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
 
     EventFacts(String eventId) {
         this.eventId = eventId;
@@ -66,20 +69,17 @@ final class EventFacts {
         }
         if (RunFacts.isCommitted(attempt)) {
             committedAttempts.add(attempt);
-        }
+}
+if (attempt.outcome() == Outcome.ACKNOWLEDGED && !attempt.action().equals(OperatorRecord.AMEND_EVENT)) { eventRegions.addAll(attempt.effectiveRegions()); }
     }
 
     boolean mayBeAccepted() {
         return submitSentMicros != RunFacts.NEVER;
     }
 
-    /** Returns when a cancel had been acknowledged for all of {@code regions}. */
-    long getCancelAcknowledgedMicros(List<String> regions) {
-        long latestMicros = Long.MIN_VALUE;
-        for (String region : regions) {
-            latestMicros = Math.max(latestMicros, cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER));
-        }
-        return latestMicros;
+    /** Returns when a cancel had been acknowledged for all of {@code regions} that the event runs in. */
+long getCancelAcknowledgedMicros(List<String> regions) {
+return regions.stream().filter(region -> eventRegions.isEmpty() || eventRegions.contains(region)).mapToLong(region -> cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER)).max().orElse(RunFacts.NEVER);
     }
 
     /** Returns until when the event is certain to be running. */
