@@ -6,6 +6,7 @@ import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CellTable;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.EventReconciliation;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -13,14 +14,18 @@ import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Watches one region's cell. Every node fetches its status, which also keeps the connections open. The leader gives a new
- * cell its epoch, detects a site that has started from old disks, and merges the actions that operators took at the region's own API.
+ * cell its epoch, detects a site that has started from old disks, compares the cell's events with the center's,
+ * and merges the actions that operators took at the region's own API.
  */
 final class CellSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
@@ -45,10 +50,36 @@ final class CellSupervisor {
         }
         replica.signalChange();
         CellRecord cell = getCell();
-        if (replica.isLeader()
-                && status.getCellId().equals(cell.getCellId())
-                && status.getLastLocalActionSequence() > cell.getLocalActionSequence()) {
-            mergeLocalActions();
+        if (replica.isLeader() && status.getCellId().equals(cell.getCellId())) {
+            if (status.getLastLocalActionSequence() > cell.getLocalActionSequence()) {
+                mergeLocalActions();
+            }
+            correctEvents(status);
+        }
+    }
+
+    /** Delivers a confirmed state again if the cell reports another. */
+    private void correctEvents(RegionStatus status) {
+        List<EventSpec> corrections = replica.readState(state ->
+                EventReconciliation.findCorrections(state, link.getRegion(), status.getRunningEventRevisionsMap()));
+        if (corrections.isEmpty()) {
+            return;
+        }
+        // A confirmation may be newer than the status, so only a second status proves the difference.
+        Map<String, Integer> runningRevisions = link.fetchStatus().getRunningEventRevisionsMap();
+        for (EventSpec spec : corrections) {
+            int reportedRevision = status.getRunningEventRevisionsOrThrow(spec.getEventId());
+            if (runningRevisions.getOrDefault(spec.getEventId(), 0) == reportedRevision) {
+                LOG.warn(
+                        "region={} runs event_id={} at revision={}; delivering revision={} is_cancelled={} again",
+                        link.getRegion(),
+                        spec.getEventId(),
+                        reportedRevision,
+                        spec.getRevision(),
+                        spec.getIsCancelled());
+                RejectedChangeException.checkAccepted(
+                        link.getRegion(), link.deliverEvent(spec).getResult());
+            }
         }
     }
 

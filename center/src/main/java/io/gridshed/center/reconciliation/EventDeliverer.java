@@ -3,6 +3,7 @@ package io.gridshed.center.reconciliation;
 import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.EventReconciliation;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.EventDelivered;
@@ -48,21 +49,20 @@ final class EventDeliverer {
         if (!replica.isLeader()) {
             return List.of();
         }
-        return state.getEvents().listDeliveries().stream()
+        return EventReconciliation.listDeliveries(state).stream()
                 .filter(delivery -> !inFlight.contains(delivery))
                 .toList();
     }
 
     private void deliverEvent(EventTable.Delivery delivery) {
-        String cellId = replica.readState(
-                state -> state.getCells().getCell(delivery.region()).getCellId());
+
         DeliverEventResponse response = links.getLink(delivery.region()).deliverEvent(delivery.spec());
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
         replica.appendEntry(CenterEntry.newBuilder()
                 .setEventDelivered(EventDelivered.newBuilder()
                         .setEventId(delivery.spec().getEventId())
                         .setRegion(delivery.region())
-                        .setCellId(cellId)
+                        .setCellId(delivery.spec().getFence().getCellId())
                         .setLogIndex(response.getResult().getLogIndex())
                         .setDeliveredRevision(delivery.spec().getRevision())
                         .setAppliedRevision(response.getAppliedRevision())

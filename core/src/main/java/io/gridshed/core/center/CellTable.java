@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Rollback;
+import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.SetEpoch;
 import java.util.List;
@@ -22,14 +23,27 @@ public final class CellTable {
         return cells.getOrDefault(region, CellRecord.getDefaultInstance());
     }
 
+    /** Returns the fence for a message to the region. Read it together with the message's content, under one lock. */
+    public Fence getFence(String region) {
+        return createFence(getCell(region));
+    }
+
     /** Returns the change that gives {@code cell} its epoch. */
     public static RegistryChange createEpochChange(CellRecord cell) {
         return RegistryChange.newBuilder()
                 .setCenterSequence(Outbox.SET_EPOCH_SEQUENCE)
+                .setFence(createFence(cell))
                 .setSetEpoch(SetEpoch.newBuilder()
                         .setCellId(cell.getCellId())
                         .setEpoch(cell.getInitialEpoch())
                         .setIsRebuild(cell.getIsRebuild()))
+                .build();
+    }
+
+    private static Fence createFence(CellRecord cell) {
+        return Fence.newBuilder()
+                .setCellId(cell.getCellId())
+                .setEpoch(Math.max(cell.getInitialEpoch(), cell.getRestoreEpoch()))
                 .build();
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OutboxItem;
@@ -88,6 +89,7 @@ final class CenterRecovery {
         mergeRestrictions(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
+        cells.forEach(this::mergeClosedEvents);
         skipLostResultVersions();
     }
 
@@ -185,10 +187,16 @@ final class CenterRecovery {
         enrollment.recoverRelease(cell.region(), cell.region(), missing);
     }
 
-    /** A device that only a lost cell knew may be imported into this region, and holds a number of any earlier epoch. */
+    /**
+     * A device that only a lost cell knew may be imported into this region, and holds a number of any earlier epoch. The new
+     * epoch also fences the messages of the lost center.
+     */
     private void raiseEpoch(String region) {
-        AdoptDevices.Builder adoption =
-                AdoptDevices.newBuilder().setEpoch(center.getCells().drawEpoch());
+        CellTable cells = center.getCells();
+        AdoptDevices.Builder adoption = AdoptDevices.newBuilder().setEpoch(cells.drawEpoch());
+        cells.putCell(cells.getCell(region).toBuilder()
+                .setRestoreEpoch(adoption.getEpoch())
+                .build());
         center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
     }
 
@@ -286,6 +294,24 @@ final class CenterRecovery {
             }
         }
         copiesByEventId.forEach(this::mergeEvent);
+    }
+
+    /** Closes the events that the backup has running, but that were over when the cell was rebuilt. */
+    private void mergeClosedEvents(Cell cell) {
+        EventTable events = center.getEvents();
+        new TreeMap<>(cell.state().getHeader().getClosedEventsMap()).forEach((eventId, isCancelled) -> {
+            if (events.findEvent(eventId)
+                    .filter(event -> !event.getIsCancelled() && nowMillis < event.getEndMillis())
+                    .isEmpty()) {
+                return;
+            }
+            if (isCancelled) {
+                events.cancelEvents(
+                        CancelEvents.newBuilder().setEventId(eventId).build(), nowMillis);
+            } else {
+                events.recordLocalCancel(eventId, cell.region());
+            }
+        });
     }
 
     /** Takes over the highest revision, and delivers it to the regions that lack it. */

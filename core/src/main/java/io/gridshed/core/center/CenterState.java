@@ -286,7 +286,8 @@ public final class CenterState {
                 requestId,
                 RegistryChange.newBuilder()
                         .setFinishRebuild(FinishRebuild.newBuilder()
-                                .putAllListedResultVersions(cell.getListedResultVersionsMap())));
+                                .putAllListedResultVersions(cell.getListedResultVersionsMap())
+                                .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis))));
         // After the rebuild, because a restored cell releases the devices that have left only then.
         enrollment.sendAllRedirects(region, requestId);
         events.resetDeliveries(region, nowMillis);

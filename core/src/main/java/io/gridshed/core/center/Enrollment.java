@@ -222,7 +222,9 @@ final class Enrollment {
 
     /** Builds the message for {@code item} from the newest records and restrictions. */
     RegistryChange createChange(OutboxItem item) {
-        RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());
+        RegistryChange.Builder change = item.getChange().toBuilder()
+                .setCenterSequence(item.getSequence())
+                .setFence(cells.getFence(item.getRegion()));
         if (item.hasEnrolledDevices()) {
             EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
             for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {

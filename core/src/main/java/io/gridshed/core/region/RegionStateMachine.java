@@ -96,6 +96,7 @@ public final class RegionStateMachine implements RegionState {
                 .clearCellId()
                 .clearEpoch()
                 .clearLastCenterSequence()
+                .clearFenceEpoch()
                 .setIsRebuilding(true)
                 .setIsRestored(true)
                 .build();
@@ -290,11 +291,7 @@ public final class RegionStateMachine implements RegionState {
                 }
                 yield success;
             }
-            case REGISTRY_CHANGE -> new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
-            case EVENT_SPEC -> {
-                new EventLifecycle(data, context).deliverSpec(entry.getEventSpec());
-                yield success;
-            }
+            case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
             case ROUND -> new RoundApplier(data, context, round).applyRound(additions, releases);
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {

@@ -105,6 +105,7 @@ final class RegistryChangeApplier {
         data.header = data.header.toBuilder()
                 .clearIsRebuilding()
                 .clearIsRestored()
+                .putAllClosedEvents(request.getClosedEventsMap())
                 .putAllListedResultVersions(request.getListedResultVersionsMap())
                 .build();
     }

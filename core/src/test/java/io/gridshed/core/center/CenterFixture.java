@@ -128,7 +128,7 @@ final class CenterFixture {
     }
 
     void deliverEvents(String... regions) {
-        for (EventTable.Delivery delivery : state.getEvents().listDeliveries()) {
+        for (EventTable.Delivery delivery : EventReconciliation.listDeliveries(state)) {
             String region = delivery.region();
             if (List.of(regions).contains(region)) {
                 applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setEventSpec(delivery.spec()));
@@ -175,6 +175,23 @@ final class CenterFixture {
         assertThat(state.captureSnapshot().toList()).isEqualTo(records);
     }
 
+    /** Replaces the region's cell with an empty one, and delivers the registry to it. */
+    void rebuildCell(String region) {
+        submitRequest(OperatorRequest.newBuilder().setRebuildCell(createCell(region, "rebuilt-" + ++requestCount)));
+        sendEpoch(region);
+        deliverAllItems();
+    }
+
+    /** Replaces the center with {@code backup} and what it recovers from the present cells. */
+    void restoreCenter(List<SnapshotRecord> backup) {
+        nowMillis += 1000;
+        state = new CenterState(new ResultVersionChains());
+        backup.forEach(state::restoreRecord);
+        state.recoverFromCells(cells, nowMillis, "");
+        restoreFromSnapshot();
+        deliverAllItems();
+    }
+
     List<String> findOwners(String deviceId) {
         return REGIONS.stream()
                 .filter(region -> getCell(region).findOwnedDevices().contains(getCellIndex(region, deviceId)))
@@ -193,8 +210,12 @@ final class CenterFixture {
         return applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setRegistryChange(change));
     }
 
-    private ControlResult applyAtCell(String region, ControlEntry.Builder entry) {
-        ControlResult result = getCell(region).applyEntry(getCell(region).getAppliedIndex() + 1, entry.build());
+    ControlResult tryAtCell(String region, ControlEntry.Builder entry) {
+        return getCell(region).applyEntry(getCell(region).getAppliedIndex() + 1, entry.build());
+    }
+
+    ControlResult applyAtCell(String region, ControlEntry.Builder entry) {
+        ControlResult result = tryAtCell(region, entry);
         assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);
         return result;
     }

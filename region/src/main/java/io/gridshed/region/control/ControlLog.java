@@ -111,8 +111,10 @@ public final class ControlLog implements ControlPlane {
     /** Commits the center's state of an event, and completes when it is in effect. */
     public CompletableFuture<ControlResult> deliverEvent(EventSpec spec) {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setEventSpec(spec));
-        return commit.thenCompose(_ ->
-                spec.getIsCancelled() || supersedesCommands(spec) ? awaitEffect(commit, RoaringBitmap::new) : commit);
+        return commit.thenCompose(_ -> spec.getIsCancelled()
+                        || supersedesCommands(spec.toBuilder().clearFence().build())
+                ? awaitEffect(commit, RoaringBitmap::new)
+                : commit);
     }
 
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */

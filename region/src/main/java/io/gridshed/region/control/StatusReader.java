@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -65,6 +66,11 @@ public final class StatusReader {
                 .setEpoch(header.getEpoch())
                 .setIsRebuilding(header.getIsRebuilding())
                 .setIsRestored(header.getIsRestored())
+                .putAllRunningEventRevisions(state.getEvents().stream()
+                        .filter(RegionEvent::isRunning)
+                        .collect(Collectors.toMap(
+                                RegionEvent::getEventId,
+                                event -> event.getSpec().getRevision())))
                 .setLastCenterSequence(header.getLastCenterSequence())
                 .setLastLocalActionSequence(state.getLastAuditSequence())
                 .setAppliedIndex(header.getAppliedIndex())

@@ -40,9 +40,9 @@ final class EventFacts {
     String scopeFeeder;
 
     /** All regions of the event, or none if no acknowledged submit or cancel has named them. */
-private final Set<String> eventRegions = new HashSet<>();
+    private final Set<String> eventRegions = new HashSet<>();
 
-private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
+    private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
 
     EventFacts(String eventId) {
         this.eventId = eventId;
@@ -69,8 +69,10 @@ private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
         }
         if (RunFacts.isCommitted(attempt)) {
             committedAttempts.add(attempt);
-}
-if (attempt.outcome() == Outcome.ACKNOWLEDGED && !attempt.action().equals(OperatorRecord.AMEND_EVENT)) { eventRegions.addAll(attempt.effectiveRegions()); }
+        }
+        if (attempt.outcome() == Outcome.ACKNOWLEDGED && !attempt.action().equals(OperatorRecord.AMEND_EVENT)) {
+            eventRegions.addAll(attempt.effectiveRegions());
+        }
     }
 
     boolean mayBeAccepted() {
@@ -78,8 +80,12 @@ if (attempt.outcome() == Outcome.ACKNOWLEDGED && !attempt.action().equals(Operat
     }
 
     /** Returns when a cancel had been acknowledged for all of {@code regions} that the event runs in. */
-long getCancelAcknowledgedMicros(List<String> regions) {
-return regions.stream().filter(region -> eventRegions.isEmpty() || eventRegions.contains(region)).mapToLong(region -> cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER)).max().orElse(RunFacts.NEVER);
+    long getCancelAcknowledgedMicros(List<String> regions) {
+        return regions.stream()
+                .filter(region -> eventRegions.isEmpty() || eventRegions.contains(region))
+                .mapToLong(region -> cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER))
+                .max()
+                .orElse(RunFacts.NEVER);
     }
 
     /** Returns until when the event is certain to be running. */

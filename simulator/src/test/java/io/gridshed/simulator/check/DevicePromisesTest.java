@@ -155,11 +155,14 @@ class DevicePromisesTest {
         }
 
         @Test
-void detectsMissingReleaseOfDeviceThatMovedToARegionOutsideTheEvent() {
-createCurtailedHistory(200).moveDevice(40, "n1", "west").cancelEvent(50, ALL_REGIONS).assertViolates("was sent nothing after the cancel", Promise.P4);
-}
+        void detectsMissingReleaseOfDeviceThatMovedToARegionOutsideTheEvent() {
+            createCurtailedHistory(200)
+                    .moveDevice(40, "n1", "west")
+                    .cancelEvent(50, ALL_REGIONS)
+                    .assertViolates("was sent nothing after the cancel", Promise.P4);
+        }
 
-@Test
+        @Test
         void failsHistoryThatEndsBeforeAnOnlineDeviceIsSentItsRelease() {
             HistoryBuilder history = createCurtailedHistory(95).cancelEvent(50, ALL_REGIONS);
             assertThat(history.checkHistory().hasPassed()).isFalse();

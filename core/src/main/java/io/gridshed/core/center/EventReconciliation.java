@@ -1,0 +1,69 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.region.proto.EventSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Computes the event messages that bring a cell to the center's state. */
+public final class EventReconciliation {
+    private EventReconciliation() {}
+
+    /** Returns the event states that regions have yet to confirm, each with the fence of its region. */
+    public static List<EventTable.Delivery> listDeliveries(CenterState state) {
+        return state.getEvents().listDeliveries().stream()
+                .map(delivery -> new EventTable.Delivery(
+                        delivery.region(),
+                        delivery.spec().toBuilder()
+                                .setFence(state.getCells().getFence(delivery.region()))
+                                .build()))
+                .toList();
+    }
+
+    /**
+     * Returns the confirmed states that a cell contradicts, because it runs a cancelled event or an older revision.
+     *
+     * @param runningRevisions by event identifier, as the cell reports them
+     */
+    public static List<EventSpec> findCorrections(
+            CenterState state, String region, Map<String, Integer> runningRevisions) {
+        List<EventSpec> corrections = new ArrayList<>();
+        new TreeMap<>(runningRevisions).forEach((eventId, runningRevision) -> {
+            EventRecord event = state.getEvents().findEvent(eventId).orElse(EventRecord.getDefaultInstance());
+            Share share = event.getSharesMap().get(region);
+            if (share == null || EventTable.isUndelivered(share)) {
+                return;
+            }
+            boolean isCancelled = event.getIsCancelled() || share.getIsCancelledLocally();
+            if (isCancelled || runningRevision < share.getAppliedRevision()) {
+                corrections.add(EventTable.createSpec(event, share).toBuilder()
+                        .setIsCancelled(isCancelled)
+                        .setFence(state.getCells().getFence(region))
+                        .build());
+            }
+        });
+        return corrections;
+    }
+
+    /**
+     * Returns the {@code closed_events} of a {@code FinishRebuild}. They stand in for the tombstones of the lost cell, against
+     * a pending amend and for a later restore of the center.
+     */
+    static Map<String, Boolean> findClosedEvents(EventTable events, String region, long nowMillis) {
+        Map<String, Boolean> closedEvents = new TreeMap<>();
+        for (EventRecord event : events.listEvents()) {
+            Share share = event.getSharesMap().get(region);
+            if (share != null
+                    && nowMillis < event.getEndMillis() + EventTable.MAX_DURATION_MILLIS
+                    && (event.getIsCancelled()
+                            || EventTable.isClosed(share)
+                            || (event.getEndMillis() <= nowMillis && !EventTable.isUndelivered(share)))) {
+                closedEvents.put(event.getEventId(), event.getIsCancelled());
+            }
+        }
+        return closedEvents;
+    }
+}

@@ -1,0 +1,60 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Fence;
+import io.gridshed.core.region.proto.Rejection;
+
+/**
+ * Applies a message of the center, if it was computed for this cell. A paused center node may send one at any later time,
+ * also to a cell that has replaced the one it knew, and has none of that cell's tombstones.
+ */
+final class CenterMessageApplier {
+    private final RegionData data;
+    private final EntryContext context;
+
+    CenterMessageApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    /** @param entry has an event or a registry change */
+    ControlResult applyMessage(ControlEntry entry) {
+        Fence fence = entry.hasEventSpec()
+                ? entry.getEventSpec().getFence()
+                : entry.getRegistryChange().getFence();
+        if (!fence.equals(Fence.getDefaultInstance())) {
+            if (!fence.getCellId().equals(data.header.getCellId())) {
+                return context.createRejection(
+                        Rejection.REJECTION_WRONG_CELL,
+                        "The message is for cell_id=%s, but this is cell_id=%s"
+                                .formatted(fence.getCellId(), data.header.getCellId()));
+            }
+            if (fence.getEpoch() < data.header.getFenceEpoch()) {
+                return context.createRejection(
+                        Rejection.REJECTION_STALE_EPOCH,
+                        "The message is for epoch=%d, but the cell has accepted epoch=%d"
+                                .formatted(fence.getEpoch(), data.header.getFenceEpoch()));
+            }
+            data.header =
+                    data.header.toBuilder().setFenceEpoch(fence.getEpoch()).build();
+        }
+        if (entry.hasRegistryChange()) {
+            return new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
+        }
+        applyEvent(entry.getEventSpec().toBuilder().clearFence().build());
+        return context.createResult().build();
+    }
+
+    private void applyEvent(EventSpec spec) {
+        var lifecycle = new EventLifecycle(data, context);
+        if (!spec.getIsCancelled() && data.header.containsClosedEvents(spec.getEventId())) {
+            // An amend that was still undelivered when the previous cell cancelled the event.
+            lifecycle.cancelEvent(
+                    spec.toBuilder().setIsCancelled(true).clearRevision().build(), true);
+        } else {
+            lifecycle.deliverSpec(spec);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.gridshed.core.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EventReconciliationTest {
+    private static final long END_MILLIS = CenterFixture.START_MILLIS + 3_600_000;
+
+    private final CenterFixture center = new CenterFixture();
+
+    @BeforeEach
+    void createEvent() {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setCreateEvent(CreateEvent.newBuilder()
+                        .setEvent(EventRecord.newBuilder()
+                                .setEventId("E1")
+                                .setTargetWatts(200)
+                                .setStartMillis(center.nowMillis)
+                                .setEndMillis(END_MILLIS))
+                        .putCapacityWatts("north", 300)));
+        center.deliverEvents("north");
+    }
+
+    @Test
+    void rejectsAnAmendThatWasComputedForThePreviousCell() {
+        amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+        EventSpec delayed =
+                EventReconciliation.listDeliveries(center.state).getFirst().spec();
+        cancelEvent();
+        center.rebuildCell("north");
+
+        assertThat(deliverSpec(delayed)).isEqualTo(Rejection.REJECTION_WRONG_CELL);
+        assertThat(center.getCell("north").getEvents()).isEmpty();
+    }
+
+    @Test
+    void rejectsARegistryChangeThatWouldMakeARebuiltCellSkipEarlierOnes() {
+        center.importDevices("north", "", "d1");
+        RegistryChange delayed = center.state.createChange(
+                center.state.getOutbox().findNextItem("north", 0).orElseThrow());
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
+        center.sendEpoch("north");
+
+        assertThat(center.tryAtCell(
+                                "north",
+                                RegionStateMachine.createEntry(center.nowMillis).setRegistryChange(delayed))
+                        .getRejection())
+                .isEqualTo(Rejection.REJECTION_WRONG_CELL);
+    }
+
+    @Test
+    void rejectsAMessageOfTheCenterThatARestoreReplaced() {
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+        EventSpec delayed =
+                EventReconciliation.listDeliveries(center.state).getFirst().spec();
+        center.restoreCenter(backup);
+
+        assertThat(deliverSpec(delayed)).isEqualTo(Rejection.REJECTION_STALE_EPOCH);
+    }
+
+    @Test
+    void keepsARegionalCancelAgainstAnAmendThatIsPendingAtARebuild() {
+        Decision amend = amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+        cancelLocally(0);
+        center.rebuildCell("north");
+        center.deliverEvents("north");
+
+        assertThat(center.getCell("north").getEvents()).noneMatch(RegionEvent::isRunning);
+        assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
+    }
+
+    @Test
+    void recoversACancelFromACellThatWasRebuiltAfterIt() {
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        cancelEvent();
+        center.rebuildCell("north");
+        center.restoreCenter(backup);
+
+        assertThat(getEvent().getIsCancelled()).isTrue();
+    }
+
+    @Test
+    void cancelsAgainAnEventThatTheCellReportsAsRunning() {
+        Map<String, Integer> reported = Map.of("E1", 1, "unknown", 1);
+        assertThat(EventReconciliation.findCorrections(center.state, "north", reported))
+                .isEmpty();
+
+        cancelEvent();
+
+        assertThat(EventReconciliation.findCorrections(center.state, "north", reported))
+                .singleElement()
+                .matches(EventSpec::getIsCancelled);
+    }
+
+    private EventRecord getEvent() {
+        return center.state.getEvents().findEvent("E1").orElseThrow();
+    }
+
+    private Decision amendEvent(AmendEvent.Builder amend) {
+        return center.submitRequest(OperatorRequest.newBuilder().setAmendEvent(amend.setEventId("E1")));
+    }
+
+    private void cancelEvent() {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+        center.deliverEvents("north");
+    }
+
+    private void cancelLocally(long rampMillis) {
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setCancel(LocalCancel.newBuilder().addEventIds("E1").setRampMillis(rampMillis)));
+        center.mergeLocalActions("north");
+    }
+
+    private Rejection deliverSpec(EventSpec spec) {
+        return center.tryAtCell(
+                        "north",
+                        RegionStateMachine.createEntry(center.nowMillis).setEventSpec(spec))
+                .getRejection();
+    }
+}
