@@ -6,6 +6,7 @@ import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.server.RunningNode;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.openadr.OpenAdr;
@@ -20,7 +21,6 @@ import io.gridshed.center.service.RegionService;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.raft.RaftLog;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,17 +39,20 @@ public final class CenterNode {
     private static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
         CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
         var resultChains = new ResultVersionChains();
-        var stateMachine = new CenterStateMachine(resultChains);
-        ReplicatedLog log = RaftLog.startLog(context.getLogOptions(LogKind.CENTER), stateMachine);
+        var stateMachine =
+                new CenterStateMachine(resultChains, context.runtime().getWaiter());
+        ReplicatedLog log = context.startLog(LogKind.CENTER, stateMachine);
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
         var clock = new CenterClock(context.timeSource(), links::listContacts);
         var replica = CenterReplica.createReplica(
                 stateMachine, log, clock, context.config().getRegionNames());
-        closer.register(Reconciler.startReconciler(replica, links, settings.rebalanceInterval())::close);
+        closer.register(Reconciler.startReconciler(
+                context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.createServices(context, settings, replica, links);
-        Thread warmUp = Thread.ofVirtual().name("warm-up").start(() -> WarmUp.warmUpEventPath(context, links));
-        closer.register(warmUp::interrupt);
+        TaskRunner tasks = context.createTaskRunner();
+        closer.register(tasks::close);
+        tasks.startTask("warm-up", () -> WarmUp.warmUpEventPath(context, links));
         registerMetrics(context, services.regions());
         CenterResults results = CenterResults.startResults(
                 context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordRequest);

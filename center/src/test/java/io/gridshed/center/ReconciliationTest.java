@@ -12,6 +12,7 @@ import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
@@ -25,6 +26,7 @@ import io.gridshed.api.operator.ProgramLimits;
 import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.Scope;
 import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.reconciliation.Reconciler;
@@ -34,6 +36,7 @@ import io.gridshed.center.service.CenterServices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -270,7 +273,8 @@ class ReconciliationTest {
         var replica = CenterReplica.createReplica(
                 stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, LONG_TIMEOUT);
-        reconciler = Reconciler.startReconciler(replica, links, Duration.ofMillis(50));
+        reconciler = Reconciler.startReconciler(
+                new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()), replica, links, Duration.ofMillis(50));
         closer.register(reconciler::close);
         services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
         shortTimeoutServices = CenterServices.createServices(

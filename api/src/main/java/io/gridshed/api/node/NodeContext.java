@@ -5,9 +5,13 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.rpc.NodeChannels;
 import io.gridshed.api.rpc.RpcChannels;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -30,22 +34,34 @@ public record NodeContext(
         ClusterSecrets secrets,
         Path dataDirectory,
         TimeSource timeSource,
-        RpcChannels channels,
-        PrometheusMeterRegistry metrics)
+        NodeChannels channels,
+        PrometheusMeterRegistry metrics,
+        NodeRuntime runtime)
         implements AutoCloseable {
 
     public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
         ClusterConfig config = directory.readConfig();
         NodeConfig node = config.getNode(nodeId);
         ClusterSecrets secrets = directory.getSecrets();
+        var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         return new NodeContext(
                 config,
                 node,
                 secrets,
                 directory.getNodeDirectory(nodeId),
                 SystemTimeSource.INSTANCE,
-                new RpcChannels(config, node, secrets),
-                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+                new RpcChannels(config, node, secrets, metrics),
+                metrics,
+                NodeRuntime.SYSTEM);
+    }
+
+    /** Creates the runner for a subsystem's background tasks. The subsystem closes it. */
+    public TaskRunner createTaskRunner() {
+        return new TaskRunner(runtime, metrics);
+    }
+
+    public ReplicatedLog startLog(LogKind kind, StateMachine stateMachine) {
+        return runtime.startLog(this, kind, stateMachine);
     }
 
     public LogOptions getLogOptions(LogKind kind) {

@@ -10,7 +10,7 @@ import io.gridshed.api.results.proto.ReadPageRequest;
 import io.gridshed.api.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.api.results.proto.RegionResultsServiceGrpc.RegionResultsServiceBlockingStub;
 import io.gridshed.api.results.proto.VersionRequest;
-import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.SignedManifest;
@@ -32,9 +32,9 @@ public final class RegionResultsClient {
     private static final Duration LIST_HEDGE_DELAY = Duration.ofMillis(500);
     private static final Duration SLOW_CALL_HEDGE_DELAY = Duration.ofSeconds(5);
 
-    private final SiteClient site;
+    private final SiteCaller site;
 
-    public RegionResultsClient(SiteClient site) {
+    public RegionResultsClient(SiteCaller site) {
         this.site = site;
     }
 

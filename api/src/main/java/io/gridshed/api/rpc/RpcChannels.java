@@ -4,32 +4,34 @@ import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
+import io.gridshed.api.node.NodeRuntime;
+import io.gridshed.api.task.TaskRunner;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** One node's gRPC channels to the others. A channel is opened on first use and then kept connected. */
-public final class RpcChannels implements AutoCloseable {
-    private static final long RECONNECT_INTERVAL_MILLIS = 500;
+public final class RpcChannels implements NodeChannels {
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(500);
 
     private final ClusterConfig config;
     private final ChannelCredentials credentials;
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final Map<String, SiteClient> siteClients = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService reconnectTimer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("rpc-reconnect").daemon().factory());
+    private final TaskRunner tasks;
 
-    public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets) {
+    public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
         this.config = config;
         try {
             credentials = TlsChannelCredentials.newBuilder()
@@ -41,16 +43,21 @@ public final class RpcChannels implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read the TLS files of node=" + localNode.id(), e);
         }
-        var _ = reconnectTimer.scheduleWithFixedDelay(
-                this::reconnectChannels, RECONNECT_INTERVAL_MILLIS, RECONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
+        tasks.repeatTask("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectChannels);
     }
 
-    /** Returns the channel to one node. Calls on it need a deadline, because a silent peer never fails them. */
+    @Override
     public Channel getChannel(String nodeId) {
         return channels.computeIfAbsent(nodeId, id -> openChannel(config.getNode(id)));
     }
 
-    /** Returns the client that calls whichever voter of {@code site} answers, and starts connecting to them all. */
+    @Override
+    public Channel getChannel(String nodeId, Duration timeout) {
+        return SiteClient.applyDeadline(getChannel(nodeId), Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    @Override
     public SiteClient getSiteClient(String site) {
         return siteClients.computeIfAbsent(
                 site,
@@ -63,7 +70,7 @@ public final class RpcChannels implements AutoCloseable {
 
     @Override
     public void close() {
-        reconnectTimer.shutdownNow();
+        tasks.close();
         channels.values().forEach(ManagedChannel::shutdownNow);
     }
 

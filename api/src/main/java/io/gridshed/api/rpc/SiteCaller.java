@@ -1,5 +1,6 @@
 package io.gridshed.api.rpc;
 
+import io.gridshed.api.node.Futures;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -9,4 +10,9 @@ import java.util.function.Function;
 public interface SiteCaller {
     /** Completes with the result or the exception of {@link SiteClient#callSite}, whose contract applies. */
     <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request);
+
+    /** See {@link SiteClient#callSite}. */
+    default <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+        return Futures.awaitResult(callSiteAsync(timeout, hedgeDelay, request));
+    }
 }

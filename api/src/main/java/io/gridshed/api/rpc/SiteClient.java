@@ -59,6 +59,7 @@ public final class SiteClient implements SiteCaller {
      * @throws StatusRuntimeException with UNAVAILABLE if no node answered within {@code timeout} (the request may still
      *     have taken effect), or with the status of a node that rejected the request
      */
+    @Override
     public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
         var completions = new ExecutorCompletionService<R>(EXECUTOR);
@@ -126,7 +127,7 @@ public final class SiteClient implements SiteCaller {
         return status;
     }
 
-    private static Channel applyDeadline(Channel channel, Deadline deadline) {
+    static Channel applyDeadline(Channel channel, Deadline deadline) {
         return ClientInterceptors.intercept(channel, new ClientInterceptor() {
             @Override
             public <Q, S> ClientCall<Q, S> interceptCall(

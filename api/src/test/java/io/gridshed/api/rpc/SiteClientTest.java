@@ -17,6 +17,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +114,8 @@ class SiteClientTest {
     }
 
     private String getName(ClusterSecrets clientSecrets, Duration timeout) {
-        try (var channels = new RpcChannels(config, config.getNode("center-1"), clientSecrets)) {
+        try (var channels =
+                new RpcChannels(config, config.getNode("center-1"), clientSecrets, new SimpleMeterRegistry())) {
             return channels.getSiteClient("north")
                     .callSite(
                             timeout,

@@ -3,12 +3,14 @@ package io.gridshed.center.log;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import io.gridshed.api.node.Futures;
+import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogStatus;
+import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.gridshed.center.log;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;

@@ -6,6 +6,7 @@ import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
@@ -20,9 +21,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -42,12 +40,7 @@ public final class OpenAdr implements AutoCloseable {
     private final ResultReports resultReports;
     private final List<Route> routes = new ArrayList<>();
     private final List<VtnClient> clients = new ArrayList<>();
-    private final ScheduledExecutorService timer;
-
-    @FunctionalInterface
-    private interface Task {
-        void runOnce() throws IOException;
-    }
+    private final TaskRunner tasks;
 
     private OpenAdr(
             NodeContext context,
@@ -60,10 +53,7 @@ public final class OpenAdr implements AutoCloseable {
         store = new ObjectStore(replica);
         dispatcher = new EventDispatcher(settings, replica, store, quoter);
         resultReports = new ResultReports(settings.clientName(), getVersions);
-        // One thread per task, so that a slow server delays no step and a slow report no cancel.
-        timer = Executors.newScheduledThreadPool(
-                1 + 2 * settings.servers().size(),
-                Thread.ofPlatform().name("openadr-", 0).daemon().factory());
+        tasks = context.createTaskRunner();
     }
 
     /** @param getVersions returns the result versions of a dispatch event that this node has applied, oldest first */
@@ -91,7 +81,7 @@ public final class OpenAdr implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        tasks.close();
         clients.forEach(VtnClient::close);
     }
 
@@ -136,13 +126,13 @@ public final class OpenAdr implements AutoCloseable {
         }
     }
 
-    /** Runs {@code task} while this node leads, and logs a failure only when it differs from the previous one. */
-    private void scheduleTask(String name, String serverName, Duration interval, Task task) {
+    /** Runs {@code task} while this node leads, and logs a server's failure only when it differs from the last. */
+    private void scheduleTask(String name, String serverName, Duration interval, TaskRunner.Task task) {
         Tags tags = Tags.of("task", name, "server", serverName);
         Counter successCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "success"));
         Counter failureCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "failure"));
         var lastFailure = new AtomicReference<>("");
-        Runnable run = () -> {
+        TaskRunner.Task run = () -> {
             if (!replica.isLeader()) {
                 return;
             }
@@ -150,9 +140,12 @@ public final class OpenAdr implements AutoCloseable {
                 task.runOnce();
                 successCount.increment();
                 lastFailure.set("");
-            } catch (IOException | RuntimeException e) {
+            } catch (RuntimeException e) {
                 failureCount.increment();
-                if (!timer.isShutdown() && !lastFailure.getAndSet(e.toString()).equals(e.toString())) {
+                throw e;
+            } catch (IOException e) {
+                failureCount.increment();
+                if (!lastFailure.getAndSet(e.toString()).equals(e.toString())) {
                     LOG.warn(
                             "The OpenADR task={} for server={} failed and will be repeated: {}",
                             name,
@@ -161,6 +154,6 @@ public final class OpenAdr implements AutoCloseable {
                 }
             }
         };
-        var _ = timer.scheduleWithFixedDelay(run, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        tasks.repeatTask("openadr-" + name, interval, run);
     }
 }

@@ -6,7 +6,7 @@ import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc;
 import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc.RegionReadingsServiceBlockingStub;
-import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.api.rpc.SiteCaller;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,7 +29,7 @@ final class ReadingFileDelivery {
     private final SeekableByteChannel batches;
     private final Map<String, Long> readingCountByRegion;
     private final UnaryOperator<ReadingFileBatch> batchCompleter;
-    private final Function<String, SiteClient> regionClients;
+    private final Function<String, SiteCaller> regionClients;
     private final OutputStream reportOutput;
     private long storedCount;
 
@@ -38,7 +38,7 @@ final class ReadingFileDelivery {
             SeekableByteChannel batches,
             Map<String, Long> readingCountByRegion,
             UnaryOperator<ReadingFileBatch> batchCompleter,
-            Function<String, SiteClient> regionClients,
+            Function<String, SiteCaller> regionClients,
             OutputStream reportOutput) {
         this.batches = batches;
         this.readingCountByRegion = readingCountByRegion;

@@ -13,6 +13,7 @@ import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestAuditor;
 import io.gridshed.core.results.PublishedManifest;
@@ -20,32 +21,28 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The result subsystem of one center node. */
 public final class CenterResults implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(CenterResults.class);
-    private static final long COLLECTION_PERIOD_MILLIS = 2000;
+
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
 
     private final EventVersions versions;
     private final Function<String, RegionResultsClient> regionClients;
     private final VersionCollector collector;
     private final RequestAuditor audit;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("result-collector").daemon().factory());
+    private final TaskRunner tasks;
 
     private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
         versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
         this.audit = audit;
+        tasks = context.createTaskRunner();
         regionClients = region -> RegionResultsClient.connectToRegion(context, region);
         collector = new VersionCollector(versions, context.config().getRegionNames(), regionClients);
     }
@@ -54,8 +51,7 @@ public final class CenterResults implements AutoCloseable {
     public static CenterResults startResults(
             NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
         CenterResults results = new CenterResults(context, log, chains, audit);
-        var _ = results.timer.scheduleWithFixedDelay(
-                results::collectVersions, COLLECTION_PERIOD_MILLIS, COLLECTION_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        results.tasks.repeatTask("result-collection", COLLECTION_INTERVAL, results::collectVersions);
         return results;
     }
 
@@ -100,7 +96,7 @@ public final class CenterResults implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        tasks.close();
     }
 
     private Page<ResultVersion> listNewestVersions(Request request) {
@@ -129,12 +125,8 @@ public final class CenterResults implements AutoCloseable {
     }
 
     private void collectVersions() {
-        try {
-            if (versions.log().isLeader()) {
-                collector.collectVersions();
-            }
-        } catch (RuntimeException e) {
-            LOG.warn("Cannot collect the regions' result versions; will retry", e);
+        if (versions.log().isLeader()) {
+            collector.collectVersions();
         }
     }
 }

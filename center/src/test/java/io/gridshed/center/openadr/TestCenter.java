@@ -118,7 +118,8 @@ final class TestCenter implements Closeable {
                 opened.dataDirectory(),
                 clock,
                 opened.channels(),
-                opened.metrics());
+                opened.metrics(),
+                opened.runtime());
         http = HttpClient.newBuilder()
                 .sslContext(KeyFiles.createClientContext(context.secrets().getAuthorityCertificateFile()))
                 .build();
@@ -273,7 +274,8 @@ final class TestCenter implements Closeable {
         leader = Closer.create();
         var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), List.of("north"));
         var links = new RegionLinks(context, TIMEOUT);
-        leader.register(Reconciler.startReconciler(replica, links, Duration.ofHours(1))::close);
+        leader.register(
+                Reconciler.startReconciler(context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
         Duration deliveryTimeout = Duration.ofMillis(100);
         var settings = new CenterSettings(
                 TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8));

@@ -12,7 +12,6 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +47,8 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
         observer.onCompleted();
     }
 
-    /** Takes one sample from each voter that answers, and returns the delay until the next call. */
-    Duration synchronizeClock() {
+    /** Takes one sample from each voter that answers. */
+    void synchronizeClock() {
         // The floor of region time is the last logged time, which is known only once the log has caught up.
         if (log.getStatus().isReady()) {
             List<RegionClock.Sample> samples = otherVoters.stream()
@@ -66,15 +65,17 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                                 clock.getTimeMillis() - previousMillis);
             }
         }
+    }
+
+    Duration getSampleInterval() {
         return clock.isValid(state.getLoggedTimeMillis()) ? VALID_SAMPLE_INTERVAL : INVALID_SAMPLE_INTERVAL;
     }
 
     private Optional<RegionClock.Sample> sampleVoter(NodeConfig voter) {
-        var stub = RegionClockServiceGrpc.newBlockingStub(context.channels().getChannel(voter.id()));
+        var stub = RegionClockServiceGrpc.newBlockingStub(context.channels().getChannel(voter.id(), SAMPLE_TIMEOUT));
         long startNanos = context.timeSource().getMonotonicNanos();
         try {
-            ClockReading reading = stub.withDeadlineAfter(SAMPLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .readClock(ReadClockRequest.getDefaultInstance());
+            ClockReading reading = stub.readClock(ReadClockRequest.getDefaultInstance());
             long roundTripNanos = context.timeSource().getMonotonicNanos() - startNanos;
             // A pause of this process can outlast the deadline without failing the call.
             return roundTripNanos > SAMPLE_TIMEOUT.toNanos()

@@ -2,9 +2,9 @@ package io.gridshed.region.control;
 
 import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.http.Route;
-import io.gridshed.api.node.FatalErrors;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -13,7 +13,6 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.raft.RaftLog;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,8 +34,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final StatusReader statusReader;
     private final LocalOperations localOperations;
     private final ZoneId timeZone;
-    private final List<Thread> threads;
-    private volatile boolean isClosed;
+    private final TaskRunner tasks;
 
     private RegionControl(
             NodeContext context, ReplicatedLog log, RegionStateMachine state, DeviceObservations observations) {
@@ -50,12 +48,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         statusReader = new StatusReader(context.node().id(), control, observations);
         localOperations = new LocalOperations(context.node().site(), control, statusReader);
         timeZone = context.config().getRegion(context.node().site()).timeZone();
-        threads = List.of(
-                createThread("control-clock", synchronizer::synchronizeClock),
-                createThread("control-maintenance", () -> {
-                    control.runMaintenance();
-                    return MAINTENANCE_INTERVAL;
-                }));
+        tasks = context.createTaskRunner();
     }
 
     /**
@@ -64,10 +57,10 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      */
     public static RegionControl startControl(NodeContext context, DeviceObservations observations) throws IOException {
         var state = new RegionStateMachine();
-        ReplicatedLog log = RaftLog.startLog(context.getLogOptions(LogKind.CONTROL), new ControlStateMachine(state));
+        ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
         var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
-        regionControl.threads.forEach(Thread::start);
+        regionControl.startTasks();
         return regionControl;
     }
 
@@ -137,8 +130,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     @Override
     public void close() {
-        isClosed = true;
-        threads.forEach(Thread::interrupt);
+        tasks.close();
         log.close();
     }
 
@@ -169,19 +161,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         Gauge.builder("gridshed.region." + name, value).description(description).register(metrics);
     }
 
-    /** Creates a thread that repeats {@code step}, which returns the delay until its next call. */
-    private Thread createThread(String name, Supplier<Duration> step) {
-        return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
-            try {
-                while (!isClosed) {
-                    Thread.sleep(step.get());
-                }
-            } catch (InterruptedException | RuntimeException | Error failure) {
-                // Without this thread, leases would lapse or the clock would go unchecked.
-                if (!isClosed) {
-                    FatalErrors.haltProcess(failure);
-                }
-            }
-        });
+    private void startTasks() {
+        tasks.repeatTask("control-clock", synchronizer::getSampleInterval, synchronizer::synchronizeClock);
+        tasks.repeatTask("control-maintenance", MAINTENANCE_INTERVAL, control::runMaintenance);
     }
 }

@@ -1,6 +1,9 @@
 package io.gridshed.region.dispatch;
 
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.NodeRuntime;
+import io.gridshed.api.task.Signal;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.RoundPlanner;
@@ -19,14 +22,11 @@ import io.gridshed.region.control.ControlPlane;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RoundScheduler.class);
+    private static final String ROUNDS_TASK = "dispatch-rounds";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
@@ -57,23 +58,24 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private final RoundPlanner planner;
     private final Timer planningTimer;
     private final Counter failedRoundCounter;
-    private final SecureRandom random = new SecureRandom();
-    private final Semaphore eventChanges = new Semaphore(0);
-    private final ExecutorService threads = Executors.newFixedThreadPool(
-            2, Thread.ofPlatform().name("dispatch-", 0).daemon().factory());
+    private final NodeRuntime runtime;
+    private final TaskRunner tasks;
+    private final Signal eventChanges;
 
     /** Region time of this node's first survey, or 0. */
     private volatile long firstSurveyMillis;
 
     private int warmedDeviceCount;
 
-    @FunctionalInterface
-    private interface Task {
-        void runOnce() throws InterruptedException;
-    }
-
     private RoundScheduler(
-            ControlPlane control, DeviceObservations observations, DispatchSettings settings, MeterRegistry metrics) {
+            NodeRuntime runtime,
+            ControlPlane control,
+            DeviceObservations observations,
+            DispatchSettings settings,
+            MeterRegistry metrics) {
+        this.runtime = runtime;
+        tasks = new TaskRunner(runtime, metrics);
+        eventChanges = new Signal(runtime.getWaiter());
         this.control = control;
         this.settings = settings;
         planner = new RoundPlanner(control.getState(), observations, settings);
@@ -89,16 +91,20 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             NodeContext context, ControlPlane control, DeviceObservations observations) {
         DispatchSettings settings =
                 context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
-        return startScheduler(control, observations, settings, context.metrics());
+        return startScheduler(context.runtime(), control, observations, settings, context.metrics());
     }
 
     static RoundScheduler startScheduler(
-            ControlPlane control, DeviceObservations observations, DispatchSettings settings, MeterRegistry metrics) {
-        var scheduler = new RoundScheduler(control, observations, settings, metrics);
+            NodeRuntime runtime,
+            ControlPlane control,
+            DeviceObservations observations,
+            DispatchSettings settings,
+            MeterRegistry metrics) {
+        var scheduler = new RoundScheduler(runtime, control, observations, settings, metrics);
         control.getState().addListener(new RegionListener() {
             @Override
             public void handleEventChange(RegionEvent event) {
-                scheduler.eventChanges.release();
+                scheduler.eventChanges.notifyWaiter();
                 LOG.debug(
                         "stage=applied event_id={} revision={} round={}",
                         event.getEventId(),
@@ -106,8 +112,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                         event.getRoundNumber());
             }
         });
-        scheduler.threads.execute(() -> repeatTask("Scheduling rounds", scheduler::runDueRounds));
-        scheduler.threads.execute(() -> repeatTask("Surveying the region", scheduler::refreshSurvey));
+        scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::runDueRounds);
+        scheduler.tasks.repeatTask("dispatch-survey", SURVEY_INTERVAL, scheduler::refreshSurvey);
         return scheduler;
     }
 
@@ -118,37 +124,12 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
-        threads.close();
-    }
-
-    /** Runs {@code task} until the thread is interrupted. */
-    private static void repeatTask(String description, Task task) {
-        try {
-            while (!Thread.currentThread().isInterrupted()) {
-                runTask(description, task);
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    /** A failure leaves the assignment as it is. It must stop neither other events nor the node, which serves cancels. */
-    private static void runTask(String description, Task task) throws InterruptedException {
-        try {
-            task.runOnce();
-        } catch (RuntimeException exception) {
-            LOG.error("{} failed", description, exception);
-            Thread.sleep(FAILURE_BACKOFF);
-        }
+        tasks.close();
     }
 
     private void runDueRounds() throws InterruptedException {
         boolean hasRunningEvent = control.getState().getEvents().stream().anyMatch(RegionEvent::isRunning);
-        Duration timeout = hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL;
-        if (eventChanges.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
-            eventChanges.drainPermits();
-        }
+        eventChanges.awaitNotification(hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL);
         if (!control.isLeader()
                 || !control.isClockValid()
                 || !control.getState().isDispatchEnabled()) {
@@ -162,7 +143,10 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 .map(RegionEvent::getEventId)
                 .toList();
         for (String eventId : eventIds) {
-            runTask("Planning a round of event_id=" + eventId, () -> runRoundIfDue(eventId));
+            // A failure leaves the assignment as it is, and must not stop the rounds of other events.
+            if (!tasks.runGuarded(ROUNDS_TASK, () -> runRoundIfDue(eventId))) {
+                runtime.getWaiter().sleepFor(FAILURE_BACKOFF);
+            }
         }
     }
 
@@ -171,7 +155,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
         long nowMillis = control.getRegionTimeMillis();
         if (RoundSchedule.isRoundDue(event, nowMillis, settings) && !isAwaitingReconnects(event, nowMillis)) {
-            commitRound(planningTimer.record(() -> planner.planRound(event, nowMillis, random.nextLong())));
+            commitRound(planningTimer.record(() ->
+                    planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
         }
     }
 
@@ -196,8 +181,12 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 round.getEventId(),
                 roundNumber,
                 round.getSerializedSize());
+        CompletableFuture<ControlResult> append = control.appendRound(round);
+        var completion = new Signal(runtime.getWaiter());
+        var _ = append.whenComplete((_, _) -> completion.notifyWaiter());
+        completion.awaitNotification(APPEND_TIMEOUT);
         try {
-            ControlResult result = control.appendRound(round).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            ControlResult result = append.get(0, TimeUnit.NANOSECONDS);
             if (result.getRejection() == Rejection.REJECTION_NONE) {
                 return;
             }
@@ -213,9 +202,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     }
 
     private void refreshSurvey() throws InterruptedException {
-        if (!control.isClockValid()) {
-            Thread.sleep(POLL_INTERVAL);
-            return;
+        while (!control.isClockValid()) {
+            runtime.getWaiter().sleepFor(POLL_INTERVAL);
         }
         if (firstSurveyMillis == 0) {
             firstSurveyMillis = control.getRegionTimeMillis();
@@ -227,6 +215,5 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             warmedDeviceCount = deviceCount;
             DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());
         }
-        Thread.sleep(SURVEY_INTERVAL);
     }
 }

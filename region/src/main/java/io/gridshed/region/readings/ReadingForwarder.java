@@ -3,6 +3,7 @@ package io.gridshed.region.readings;
 import com.google.protobuf.ByteString;
 import io.gridshed.api.readings.proto.ForwardedReadings;
 import io.gridshed.api.readings.proto.ForwardingReply;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -62,6 +63,9 @@ public final class ReadingForwarder {
                 hasReportedFailure = false;
             }
         } catch (RuntimeException e) {
+            if (!TaskRunner.isTransient(e)) {
+                throw e;
+            }
             if (!hasReportedFailure) {
                 hasReportedFailure = true;
                 LOG.warn("Cannot forward readings to region={}; retrying: {}", destinationRegion, e.toString());

@@ -4,7 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.readings.proto.RelayRequest;
 import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
-import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
@@ -26,7 +26,7 @@ public final class UploadRelay implements AutoCloseable {
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("readings-timer").daemon().factory());
-    private final SiteClient voters;
+    private final SiteCaller voters;
     private final ReadingSink sink;
     private volatile long outboxSizeBytes;
 

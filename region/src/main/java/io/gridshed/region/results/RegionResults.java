@@ -5,26 +5,25 @@ import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.results.RegionResultsClient;
 import io.gridshed.api.results.RegionalResultRoutes;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.BindableService;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /** The verifier of one voter. */
 public final class RegionResults implements AutoCloseable {
-    private static final long SCHEDULING_PERIOD_MILLIS = 1000;
+    private static final Duration SCHEDULING_INTERVAL = Duration.ofSeconds(1);
 
     private final VersionPublisher publisher;
     private final ResultService service;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("result-scheduler").daemon().factory());
+    private final TaskRunner tasks;
 
-    private RegionResults(VersionPublisher publisher, ResultService service) {
+    private RegionResults(VersionPublisher publisher, ResultService service, TaskRunner tasks) {
+        this.tasks = tasks;
         this.publisher = publisher;
         this.service = service;
     }
@@ -36,13 +35,10 @@ public final class RegionResults implements AutoCloseable {
         var publisher = new VersionPublisher(
                 context.getRegion(), settings, context.secrets().readResultsKey(), control, source, log, store);
         var reader = new VersionReader(store, source, control.getState().getRegistry());
-        var results = new RegionResults(publisher, new ResultService(control, log, reader, publisher));
-        var scheduler = new VersionScheduler(settings, control, source, store, publisher);
-        var _ = results.timer.scheduleWithFixedDelay(
-                scheduler::publishDueVersions,
-                SCHEDULING_PERIOD_MILLIS,
-                SCHEDULING_PERIOD_MILLIS,
-                TimeUnit.MILLISECONDS);
+        var results = new RegionResults(
+                publisher, new ResultService(control, log, reader, publisher), context.createTaskRunner());
+        var scheduler = new VersionScheduler(settings, control, source, store, publisher, results.tasks);
+        results.tasks.repeatTask(VersionScheduler.TASK_NAME, SCHEDULING_INTERVAL, scheduler::publishDueVersions);
         return results;
     }
 
@@ -66,7 +62,7 @@ public final class RegionResults implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        tasks.close();
         publisher.close();
     }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.region.results;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventWindow;
@@ -11,15 +12,14 @@ import io.gridshed.region.control.ControlPlane;
 import java.util.HashMap;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Drives the life cycle of results: a provisional version after the event, a version for each batch of late data, and
  * a final version. Its own state only saves work, so a new leader needs none of it. Not thread-safe.
  */
 final class VersionScheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(VersionScheduler.class);
+    static final String TASK_NAME = "result-scheduling";
+
     private static final long RETRY_DELAY_MILLIS = 30_000;
 
     /** The last search for late data, which covered the readings log up to {@code readingsIndex}. */
@@ -30,6 +30,7 @@ final class VersionScheduler {
     private final ReadingSource source;
     private final ResultStore store;
     private final VersionPublisher publisher;
+    private final TaskRunner tasks;
     private final Map<String, Check> lastChecks = new HashMap<>();
     private final Map<String, Long> retryMillis = new HashMap<>();
 
@@ -38,20 +39,18 @@ final class VersionScheduler {
             ControlPlane control,
             ReadingSource source,
             ResultStore store,
-            VersionPublisher publisher) {
+            VersionPublisher publisher,
+            TaskRunner tasks) {
         this.settings = settings;
         this.control = control;
         this.source = source;
         this.store = store;
         this.publisher = publisher;
+        this.tasks = tasks;
     }
 
     void publishDueVersions() {
-        try {
-            publisher.releaseExpiredEvidence();
-        } catch (RuntimeException e) {
-            LOG.warn("Cannot release expired evidence; will retry", e);
-        }
+        tasks.runGuarded(TASK_NAME, publisher::releaseExpiredEvidence);
         for (RegionEvent event : control.getState().getEvents()) {
             if (event.isRunning()
                     || store.isClosed(event.getEventId())
@@ -63,10 +62,7 @@ final class VersionScheduler {
             if (nowMillis < retryMillis.getOrDefault(event.getEventId(), 0L)) {
                 continue;
             }
-            try {
-                publishIfDue(event, nowMillis);
-            } catch (RuntimeException e) {
-                LOG.warn("Cannot publish a result version of event_id={}; will retry", event.getEventId(), e);
+            if (!tasks.runGuarded(TASK_NAME, () -> publishIfDue(event, nowMillis))) {
                 retryMillis.put(event.getEventId(), nowMillis + RETRY_DELAY_MILLIS);
             }
         }

@@ -3,6 +3,7 @@ package io.gridshed.region.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -113,7 +114,7 @@ class RoundSchedulerTest {
 
     private void startScheduler() {
         scheduler = RoundScheduler.startScheduler(
-                control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
+                NodeRuntime.SYSTEM, control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
     }
 
     private void recordReports(int deviceCount) {

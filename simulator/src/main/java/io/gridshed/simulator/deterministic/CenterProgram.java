@@ -1,6 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Lists;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -19,6 +20,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.deterministic.runtime.SimulatedSiteCaller;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.concurrent.CompletableFuture;
 
 /** A center node: the production state machine, reconciler and services, on simulated threads. */
@@ -47,7 +49,8 @@ final class CenterProgram implements NodeProgram {
         events = new EventService(cluster.getConfig(), settings, replica, links);
         exemptions = new ExemptionService(settings, replica);
         devices = new DeviceService(cluster.getConfig(), SimulatedCluster.DEVICE_SECRET, settings, replica, links);
-        process.startThread(() -> Reconciler.startReconciler(replica, links, settings.rebalanceInterval()));
+        Reconciler.startReconciler(
+                new TaskRunner(process, new SimpleMeterRegistry()), replica, links, settings.rebalanceInterval());
     }
 
     /** Imports a device that the directory knows into its last region. Call this on a simulated thread. */

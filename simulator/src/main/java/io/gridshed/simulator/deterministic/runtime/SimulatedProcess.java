@@ -1,12 +1,14 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.center.log.TimedWaiter;
+import io.gridshed.api.task.TaskThreads;
+import io.gridshed.api.task.TimedWaiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Condition;
@@ -17,7 +19,7 @@ import java.util.function.LongSupplier;
  * One run of a program on a {@link Host}: its timers, its threads and the messages addressed to it. A paused process
  * runs nothing until it resumes, and a killed one never runs again.
  */
-public final class SimulatedProcess implements TimedWaiter {
+public final class SimulatedProcess implements TimedWaiter, TaskThreads {
     private final Host host;
     /** Holds the threads. Unlike the JVM's own thread container, it lets blocked threads be collected with it. */
     private final Executor threads;
@@ -28,9 +30,19 @@ public final class SimulatedProcess implements TimedWaiter {
 
     public SimulatedProcess(Host host) {
         this.host = host;
-        threads = Executors.newThreadPerTaskExecutor(VirtualThreads.createBuilder(task -> scheduleTask(0, task))
+        threads = Executors.newThreadPerTaskExecutor(getThreadFactory());
+    }
+
+    @Override
+    public ThreadFactory getThreadFactory() {
+        return VirtualThreads.createBuilder(task -> scheduleTask(0, task))
                 .uncaughtExceptionHandler((_, failure) -> host.queue.reportThreadFailure(failure))
-                .factory());
+                .factory();
+    }
+
+    @Override
+    public TimedWaiter getWaiter() {
+        return this;
     }
 
     public Host getHost() {

@@ -1,10 +1,10 @@
-package io.gridshed.center.log;
+package io.gridshed.api.task;
 
 import java.time.Duration;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 
-/** Every wait with a timeout in the center's requests and reconciliation, so that a simulation can supply the time. */
+/** Every wait with a timeout in a node's requests and background tasks, so that a simulation can supply the time. */
 public interface TimedWaiter {
     TimedWaiter SYSTEM = new TimedWaiter() {
         @Override
