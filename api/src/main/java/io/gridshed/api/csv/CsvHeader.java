@@ -1,5 +1,6 @@
 package io.gridshed.api.csv;
 
+import com.google.common.base.Strings;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.gridshed.api.format.InvalidInputException;
@@ -33,7 +34,7 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
                         Splitter.on(separator).trimResults(DECORATION).splitToList(line);
                 List<String> keys = names.stream().map(CsvHeader::toKey).toList();
                 List<String> missing = requiredColumns.stream()
-                        .filter(column -> !keys.contains(toKey(column)))
+                        .filter(column -> Splitter.on(" or ").splitToStream(column).map(CsvHeader::toKey).noneMatch(keys::contains))
                         .toList();
                 if (missing.isEmpty()) {
                     return new CsvHeader(separator, lineNumber, names, keys);
@@ -52,7 +53,16 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
                 .formatted(sourceName, String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT));
     }
 
-    /** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
+    /** Returns whether the keys differ by one added, missing or replaced character, or by two transposed ones. */
+static boolean isMisspelling(String key, String expectedKey) {
+ int prefixLength = Strings.commonPrefix(key, expectedKey).length();
+ int suffixLength = Strings.commonSuffix(key.substring(prefixLength), expectedKey.substring(prefixLength)).length();
+ String actual = key.substring(prefixLength, key.length() - suffixLength);
+ String expected = expectedKey.substring(prefixLength, expectedKey.length() - suffixLength);
+ return Math.max(actual.length(), expected.length()) <= 1 || (actual.length() == 2 && expected.contentEquals(new StringBuilder(actual).reverse()));
+}
+
+/** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
     static String toKey(String name) {
         return SIGNIFICANT.retainFrom(name).toLowerCase(Locale.ROOT);
     }

@@ -1,5 +1,7 @@
 package io.gridshed.center.service;
 
+import java.util.function.Function;
+import io.gridshed.core.region.proto.Restriction;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.gridshed.api.csv.CsvReader;
@@ -23,10 +25,13 @@ import java.util.Set;
 final class DeviceFileParser {
     static final List<String> REQUIRED_COLUMNS = List.of("device_id", "region", "device_type", "rated_kw");
 
-    /** No appliance in a home comes near it, so a higher value is in watts by mistake. */
+    static final String HOME_SYNONYMS = "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
+
+/** No appliance in a home comes near it, so a higher value is in watts by mistake. */
     private static final double MAX_RATED_KW = 350;
 
-    private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
+    private static final int MAX_LABEL_COUNT = 1_000_000;
+private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
 
     private final CsvReader reader;
     private final List<String> regions;
@@ -38,12 +43,11 @@ final class DeviceFileParser {
     private final Column region;
     private final Column deviceType;
     private final Column ratedKw;
-    private final Column homeId;
+    private final GroupColumn homeId;
     private final GroupColumn substation;
     private final GroupColumn feeder;
     private final GroupColumn program;
-    private final Column comfortMin;
-    private final Column comfortMax;
+    private final ComfortColumns comfort; private final EligibilityColumns eligibility; private final SpellingCheck deviceIdSpellings;
     private final MeteringColumns metering;
 
     enum Change {
@@ -54,33 +58,18 @@ final class DeviceFileParser {
 
     record Row(String region, DeviceRecord device, Change change) {}
 
-    /** A column that names a group of devices. Two spellings of one name would split the group, so they are an error. */
-    private static final class GroupColumn {
-        private static final int MAX_NAME_COUNT = 1_000_000;
-
-        private final Column column;
-        private final Set<String> names = new HashSet<>();
-        private final Map<String, String> nameByFoldedName = new HashMap<>();
-
-        GroupColumn(Column column) {
-            this.column = column;
+    /** An optional column that names a group of devices. */
+    private record GroupColumn(Column column, SpellingCheck spellings, int maxNameCount) {
+        GroupColumn(CsvReader reader, String name, Function<DeviceRecord, String> getEnrolledName, int maxNameCount) {
+            this(reader.getColumn(name), new SpellingCheck(reader, name, getEnrolledName), maxNameCount);
         }
 
         String parseName(String enrolledName) {
-            if (!column.isPresent()) {
-                return enrolledName;
-            }
-            String name = readName(column);
-            if (names.add(name)) {
-                checkIdentifier(column, name);
-                String foldedName =
-                        Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-                String earlierName = nameByFoldedName.putIfAbsent(foldedName, name);
-                if (earlierName != null) {
-                    throw column.createError("is spelled '" + earlierName + "' in an earlier row; use one spelling");
-                }
-                if (names.size() > MAX_NAME_COUNT) {
-                    throw column.createError("exceeds the limit of " + MAX_NAME_COUNT + " different values");
+            String name = column.isPresent() ? readName(column) : enrolledName;
+            if (!name.equals(enrolledName)) {
+                spellings.addId(name);
+                if (spellings.getIdCount() > maxNameCount) {
+                    throw column.createError("exceeds the limit of " + maxNameCount + " different values");
                 }
             }
             return name;
@@ -96,21 +85,30 @@ final class DeviceFileParser {
         region = reader.getColumn("region");
         deviceType = reader.getColumn("device_type");
         ratedKw = reader.getColumn("rated_kw");
-        homeId = reader.getColumn("home_id");
-        substation = new GroupColumn(reader.getColumn("substation"));
-        feeder = new GroupColumn(reader.getColumn("feeder"));
-        program = new GroupColumn(reader.getColumn("program"));
-        comfortMin = reader.getColumn("comfort_min");
-        comfortMax = reader.getColumn("comfort_max");
+        homeId = new GroupColumn(reader, "home_id", DeviceRecord::getHomeId, Integer.MAX_VALUE);
+        substation = new GroupColumn(reader, "substation", DeviceRecord::getSubstation, MAX_LABEL_COUNT);
+        feeder = new GroupColumn(reader, "feeder", DeviceRecord::getFeeder, MAX_LABEL_COUNT);
+        program = new GroupColumn(reader, "program", DeviceRecord::getProgram, MAX_LABEL_COUNT);
+        comfort = new ComfortColumns(reader);
         metering = new MeteringColumns(reader);
+eligibility = new EligibilityColumns(reader);
+deviceIdSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
+reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
+reader.checkNoNearMiss("substation", "substation");
+reader.checkNoNearMiss("feeder", "feeder|circuit");
+reader.checkNoNearMiss("program", "program");
+reader.checkNoNearMiss("comfort_min", "comfort(?!.*max)|reserve|min.*(temp|soc|charge|setpoint)|(temp|soc|setpoint).*min");
+reader.checkNoNearMiss("comfort_max", "comfort|max.*(temp|soc|setpoint)|(temp|soc|setpoint).*max");
+reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
     }
 
     /** Parses the reader's current row. A column that the file lacks keeps the value of an enrolled device. */
     Row parseRow() {
-        String id = parseDeviceId();
+        eligibility.checkRow();
+String id = parseDeviceId();
         String regionName = parseRegion();
         int index = directory.findDeviceIndex(id);
-        if (index == DeviceIdTable.NOT_FOUND) {
+        if (index == DeviceIdTable.NOT_FOUND) { deviceIdSpellings.addId(id);
             return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id)), Change.NEW);
         }
         DeviceRecord enrolled = directory.getRecord(index);
@@ -126,7 +124,16 @@ final class DeviceFileParser {
         return new Row(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
     }
 
-    private String parseDeviceId() {
+    /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
+void checkSpellings(List<Restriction> restrictions) {
+ for (Restriction restriction : restrictions) {
+  restriction.getHomeIdsList().forEach(homeId.spellings()::checkExemptId);
+  restriction.getDeviceIdsList().forEach(deviceIdSpellings::checkExemptId);
+ }
+ SpellingCheck.checkDirectory(directory, List.of(deviceIdSpellings, homeId.spellings(), substation.spellings(), feeder.spellings()));
+}
+
+private String parseDeviceId() {
         String id = checkIdentifier(deviceId, deviceId.getText());
         int earlierCount = seenIds.getCount();
         int position = seenIds.addId(id);
@@ -155,12 +162,10 @@ final class DeviceFileParser {
         }
         device.setDeviceType(type.ordinal())
                 .setRatedWatts((int) Math.round(kilowatts * 1000))
-                .setHomeId(homeId.isPresent() ? checkIdentifier(homeId, readName(homeId)) : device.getHomeId())
+                .setHomeId(homeId.parseName(device.getHomeId()))
                 .setSubstation(substation.parseName(device.getSubstation()))
                 .setFeeder(feeder.parseName(device.getFeeder()))
-                .setProgram(parseProgram(device.getProgram()))
-                .setComfortMinimumTenths(parseComfortBound(comfortMin, type, device.getComfortMinimumTenths()))
-                .setComfortMaximumTenths(parseComfortBound(comfortMax, type, device.getComfortMaximumTenths()));
+                .setProgram(parseProgram(device.getProgram())); comfort.parseInto(device);
         if (device.getComfortMaximumTenths() != 0
                 && device.getComfortMaximumTenths() <= device.getComfortMinimumTenths()) {
             throw reader.createError("comfort_max=%s must be above comfort_min=%s"
@@ -174,31 +179,16 @@ final class DeviceFileParser {
     private String parseProgram(String enrolledName) {
         String name = program.parseName(enrolledName);
         if (!name.isEmpty() && !name.equals(enrolledName) && !programs.contains(name)) {
-            throw program.column.createError("is not one of " + programs + "; define it first with 'program set'");
+            throw program.column().createError("is not one of " + programs + "; define it first with 'program set'");
         }
         return name;
     }
 
-    /** The limit for thermostats rejects degrees Fahrenheit, which would disable the protection. */
-    private static int parseComfortBound(Column column, DeviceType type, int enrolledTenths) {
-        if (column.isEmpty()) {
-            return column.isPresent() ? 0 : enrolledTenths;
-        }
-        double bound = column.getDouble();
-        int maxBound = type == DeviceType.THERMOSTAT ? 45 : ComfortLimit.MAX_TENTHS / 10;
-        if (bound < 0 || bound > maxBound) {
-            boolean isTemperature = type == DeviceType.THERMOSTAT || type == DeviceType.WATER_HEATER;
-            throw column.createError(
-                    "must be from 0 to %d %s".formatted(maxBound, isTemperature ? "degrees Celsius" : "percent"));
-        }
-        return (int) Math.round(bound * 10);
+
+    static String readName(Column column) { return checkIdentifier(column, Checks.normalizeName(column.getOptionalText()));
     }
 
-    private static String readName(Column column) {
-        return Checks.normalizeName(column.getOptionalText());
-    }
-
-    private static String checkIdentifier(Column column, String text) {
+    static String checkIdentifier(Column column, String text) {
         // A char takes at most 3 bytes, so a short text needs no encoding.
         boolean isTooLong = text.length() * 3 > DeviceIdTable.MAX_ID_BYTES && !DeviceIdTable.isValidId(text);
         if (isTooLong || CONTROL_CHARACTER.matchesAnyOf(text)) {

@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.center.proto.RestrictionRecord;
 import com.google.common.collect.ImmutableSet;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.http.ProblemType;
@@ -80,7 +81,7 @@ public final class DeviceImporter {
                         .stream()
                         .map(Program::getName)
                         .collect(ImmutableSet.toImmutableSet());
-                staged.stageRows(reader, regions, programs, replica.readState(CenterState::getDirectory));
+                staged.stageRows(reader, regions, programs, replica.readState(CenterState::getDirectory), ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction).toList());
             }
             var run = new ImportRun(staged, isDryRun, listener);
             if (isDryRun) {

@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import java.util.stream.Stream;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
@@ -44,15 +45,21 @@ public final class ExemptionService {
     public Page<Exemption> listExemptions(PageRequest page) {
         long afterNumber = page.getNumericCursor(0);
         return Page.collectPage(
-                replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream()
-                        .filter(record -> record.getRestrictionNumber() > afterNumber && isInForce(record)),
+                streamRecordsInForce(replica)
+                        .filter(record -> record.getRestrictionNumber() > afterNumber ),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(record.getRestriction(), record));
     }
 
-    private boolean isInForce(RestrictionRecord record) {
+    /** Streams the restrictions that are neither removed nor past their end, oldest first. */
+static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica) {
+ long nowMillis = replica.getEpochMillis();
+ return replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream().filter(record -> isInForce(record, nowMillis));
+}
+
+private static boolean isInForce(RestrictionRecord record, long nowMillis) {
         long endMillis = record.getRestriction().getEndMillis();
-        return !record.getIsRemoved() && (endMillis == 0 || replica.getEpochMillis() < endMillis);
+        return !record.getIsRemoved() && (endMillis == 0 || nowMillis < endMillis);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.region.proto.Restriction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
@@ -52,7 +53,7 @@ final class StagedImport implements Closeable {
     }
 
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
-    void stageRows(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory)
+    void stageRows(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory, List<Restriction> restrictions)
             throws IOException {
         var parser = new DeviceFileParser(reader, regions, programs, directory);
         ignoredColumns = reader.getIgnoredColumns();
@@ -71,7 +72,8 @@ final class StagedImport implements Closeable {
         if (getRowCount() == 0) {
             throw reader.createError("no device follows the header");
         }
-        for (String region : List.copyOf(partialBatches.keySet())) {
+        parser.checkSpellings(restrictions);
+for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
         while (!writes.isEmpty()) {
