@@ -1,8 +1,8 @@
 package io.gridshed.api.csv;
 
-import com.google.common.base.Strings;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import io.gridshed.api.format.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -34,7 +34,10 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
                         Splitter.on(separator).trimResults(DECORATION).splitToList(line);
                 List<String> keys = names.stream().map(CsvHeader::toKey).toList();
                 List<String> missing = requiredColumns.stream()
-                        .filter(column -> Splitter.on(" or ").splitToStream(column).map(CsvHeader::toKey).noneMatch(keys::contains))
+                        .filter(column -> Splitter.on(" or ")
+                                .splitToStream(column)
+                                .map(CsvHeader::toKey)
+                                .noneMatch(keys::contains))
                         .toList();
                 if (missing.isEmpty()) {
                     return new CsvHeader(separator, lineNumber, names, keys);
@@ -54,15 +57,17 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
     }
 
     /** Returns whether the keys differ by one added, missing or replaced character, or by two transposed ones. */
-static boolean isMisspelling(String key, String expectedKey) {
- int prefixLength = Strings.commonPrefix(key, expectedKey).length();
- int suffixLength = Strings.commonSuffix(key.substring(prefixLength), expectedKey.substring(prefixLength)).length();
- String actual = key.substring(prefixLength, key.length() - suffixLength);
- String expected = expectedKey.substring(prefixLength, expectedKey.length() - suffixLength);
- return Math.max(actual.length(), expected.length()) <= 1 || (actual.length() == 2 && expected.contentEquals(new StringBuilder(actual).reverse()));
-}
+    static boolean isMisspelling(String key, String expectedKey) {
+        int prefixLength = Strings.commonPrefix(key, expectedKey).length();
+        int suffixLength = Strings.commonSuffix(key.substring(prefixLength), expectedKey.substring(prefixLength))
+                .length();
+        String actual = key.substring(prefixLength, key.length() - suffixLength);
+        String expected = expectedKey.substring(prefixLength, expectedKey.length() - suffixLength);
+        return Math.max(actual.length(), expected.length()) <= 1
+                || (actual.length() == 2 && expected.contentEquals(new StringBuilder(actual).reverse()));
+    }
 
-/** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
+    /** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
     static String toKey(String name) {
         return SIGNIFICANT.retainFrom(name).toLowerCase(Locale.ROOT);
     }

@@ -1,6 +1,5 @@
 package io.gridshed.api.csv;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -114,23 +114,30 @@ public final class CsvReader implements Closeable {
     }
 
     /** Returns the ignored columns whose name, in lowercase letters and digits alone, satisfies {@code filter}. */
-public List<Column> findIgnoredColumns(Predicate<String> filter) {
- return getIgnoredColumns().stream().filter(name -> filter.test(CsvHeader.toKey(name))).map(name -> new Column(name, header.columnNames().indexOf(name))).toList();
-}
+    public List<Column> findIgnoredColumns(Predicate<String> filter) {
+        return getIgnoredColumns().stream()
+                .filter(name -> filter.test(CsvHeader.toKey(name)))
+                .map(name -> new Column(name, header.columnNames().indexOf(name)))
+                .toList();
+    }
 
-/**
- * Throws if the header lacks the optional column {@code name}, and an ignored column may be meant for it: its name is
- * a misspelling of {@code name}, or has a match of the regular expression {@code synonyms}.
- */
-public void checkNoNearMiss(String name, String synonyms) {
- String expectedKey = CsvHeader.toKey(name);
- List<Column> nearMisses = findIgnoredColumns(Pattern.compile(synonyms).asPredicate().or(key -> CsvHeader.isMisspelling(key, expectedKey)));
- if (!header.columnKeys().contains(expectedKey) && !nearMisses.isEmpty()) {
-  throw createError(header.lineNumber(), "the column '%s' would be ignored; rename it to %s (converting any unit), or remove it".formatted(InvalidInputException.truncateValue(nearMisses.getFirst().name), name));
- }
-}
+    /**
+     * Throws if the header lacks the optional column {@code name}, and an ignored column may be meant for it: its name is
+     * a misspelling of {@code name}, or has a match of the regular expression {@code synonyms}.
+     */
+    public void checkNoNearMiss(String name, String synonyms) {
+        String expectedKey = CsvHeader.toKey(name);
+        List<Column> nearMisses = findIgnoredColumns(
+                Pattern.compile(synonyms).asPredicate().or(key -> CsvHeader.isMisspelling(key, expectedKey)));
+        if (!header.columnKeys().contains(expectedKey) && !nearMisses.isEmpty()) {
+            throw createError(
+                    header.lineNumber(),
+                    "the column '%s' would be ignored; rename it to %s (converting any unit), or remove it"
+                            .formatted(InvalidInputException.truncateValue(nearMisses.getFirst().name), name));
+        }
+    }
 
-/** Advances to the next row that has a value, and returns false at the end of the file. */
+    /** Advances to the next row that has a value, and returns false at the end of the file. */
     public boolean nextRow() throws IOException {
         try {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
@@ -150,9 +157,12 @@ public void checkNoNearMiss(String name, String synonyms) {
     }
 
     /** Creates an error for the current row, prefixed with the source and line. */
-    public InvalidInputException createError(String message) { return createError(lineNumber, message); }
+    public InvalidInputException createError(String message) {
+        return createError(lineNumber, message);
+    }
 
-public InvalidInputException createError(long errorLineNumber, String message) { return new InvalidInputException("%s, line %d: %s".formatted(sourceName, errorLineNumber, message));
+    public InvalidInputException createError(long errorLineNumber, String message) {
+        return new InvalidInputException("%s, line %d: %s".formatted(sourceName, errorLineNumber, message));
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
 
 /** The comfort limits of a device file. Their ranges exclude degrees Fahrenheit and fractions of 1. */
 final class ComfortColumns {
@@ -41,7 +41,8 @@ final class ComfortColumns {
     private static double parseCelsius(Column column, int maxCelsius) {
         double celsius = column.getDouble();
         if (celsius < 0 || celsius > maxCelsius) {
-            throw column.createError("must be from 0 to " + maxCelsius + " degrees Celsius; convert degrees Fahrenheit");
+            throw column.createError(
+                    "must be from 0 to " + maxCelsius + " degrees Celsius; convert degrees Fahrenheit");
         }
         return celsius;
     }
@@ -52,8 +53,7 @@ final class ComfortColumns {
             throw column.createError("must be from 0 to 100 percent");
         }
         if (percent > 0 && percent <= 1) {
-            throw column.createError(
-                    "is probably a fraction; write it in percent, as " + Math.round(percent * 100));
+            throw column.createError("is probably a fraction; write it in percent, as " + Math.round(percent * 100));
         }
         return percent;
     }

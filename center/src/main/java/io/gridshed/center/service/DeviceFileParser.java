@@ -1,7 +1,5 @@
 package io.gridshed.center.service;
 
-import java.util.function.Function;
-import io.gridshed.core.region.proto.Restriction;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.gridshed.api.csv.CsvReader;
@@ -11,27 +9,25 @@ import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.protocol.message.DeviceType;
-import java.text.Normalizer;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Checks the rows of a device file one by one, against each other and against the directory. */
 final class DeviceFileParser {
     static final List<String> REQUIRED_COLUMNS = List.of("device_id", "region", "device_type", "rated_kw");
 
-    static final String HOME_SYNONYMS = "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
+    static final String HOME_SYNONYMS =
+            "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
 
-/** No appliance in a home comes near it, so a higher value is in watts by mistake. */
+    /** No appliance in a home comes near it, so a higher value is in watts by mistake. */
     private static final double MAX_RATED_KW = 350;
 
     private static final int MAX_LABEL_COUNT = 1_000_000;
-private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
+    private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
 
     private final CsvReader reader;
     private final List<String> regions;
@@ -47,7 +43,9 @@ private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl(
     private final GroupColumn substation;
     private final GroupColumn feeder;
     private final GroupColumn program;
-    private final ComfortColumns comfort; private final EligibilityColumns eligibility; private final SpellingCheck deviceIdSpellings;
+    private final ComfortColumns comfort;
+    private final EligibilityColumns eligibility;
+    private final SpellingCheck deviceIdSpellings;
     private final MeteringColumns metering;
 
     enum Change {
@@ -91,24 +89,26 @@ private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl(
         program = new GroupColumn(reader, "program", DeviceRecord::getProgram, MAX_LABEL_COUNT);
         comfort = new ComfortColumns(reader);
         metering = new MeteringColumns(reader);
-eligibility = new EligibilityColumns(reader);
-deviceIdSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
-reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
-reader.checkNoNearMiss("substation", "substation");
-reader.checkNoNearMiss("feeder", "feeder|circuit");
-reader.checkNoNearMiss("program", "program");
-reader.checkNoNearMiss("comfort_min", "comfort(?!.*max)|reserve|min.*(temp|soc|charge|setpoint)|(temp|soc|setpoint).*min");
-reader.checkNoNearMiss("comfort_max", "comfort|max.*(temp|soc|setpoint)|(temp|soc|setpoint).*max");
-reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
+        eligibility = new EligibilityColumns(reader);
+        deviceIdSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
+        reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
+        reader.checkNoNearMiss("substation", "substation");
+        reader.checkNoNearMiss("feeder", "feeder|circuit");
+        reader.checkNoNearMiss("program", "program");
+        reader.checkNoNearMiss(
+                "comfort_min", "comfort(?!.*max)|reserve|min.*(temp|soc|charge|setpoint)|(temp|soc|setpoint).*min");
+        reader.checkNoNearMiss("comfort_max", "comfort|max.*(temp|soc|setpoint)|(temp|soc|setpoint).*max");
+        reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
     }
 
     /** Parses the reader's current row. A column that the file lacks keeps the value of an enrolled device. */
     Row parseRow() {
         eligibility.checkRow();
-String id = parseDeviceId();
+        String id = parseDeviceId();
         String regionName = parseRegion();
         int index = directory.findDeviceIndex(id);
-        if (index == DeviceIdTable.NOT_FOUND) { deviceIdSpellings.addId(id);
+        if (index == DeviceIdTable.NOT_FOUND) {
+            deviceIdSpellings.addId(id);
             return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id)), Change.NEW);
         }
         DeviceRecord enrolled = directory.getRecord(index);
@@ -125,15 +125,16 @@ String id = parseDeviceId();
     }
 
     /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
-void checkSpellings(List<Restriction> restrictions) {
- for (Restriction restriction : restrictions) {
-  restriction.getHomeIdsList().forEach(homeId.spellings()::checkExemptId);
-  restriction.getDeviceIdsList().forEach(deviceIdSpellings::checkExemptId);
- }
- SpellingCheck.checkDirectory(directory, List.of(deviceIdSpellings, homeId.spellings(), substation.spellings(), feeder.spellings()));
-}
+    void checkSpellings(List<Restriction> restrictions) {
+        for (Restriction restriction : restrictions) {
+            restriction.getHomeIdsList().forEach(homeId.spellings()::checkExemptId);
+            restriction.getDeviceIdsList().forEach(deviceIdSpellings::checkExemptId);
+        }
+        SpellingCheck.checkDirectory(
+                directory, List.of(deviceIdSpellings, homeId.spellings(), substation.spellings(), feeder.spellings()));
+    }
 
-private String parseDeviceId() {
+    private String parseDeviceId() {
         String id = checkIdentifier(deviceId, deviceId.getText());
         int earlierCount = seenIds.getCount();
         int position = seenIds.addId(id);
@@ -165,7 +166,8 @@ private String parseDeviceId() {
                 .setHomeId(homeId.parseName(device.getHomeId()))
                 .setSubstation(substation.parseName(device.getSubstation()))
                 .setFeeder(feeder.parseName(device.getFeeder()))
-                .setProgram(parseProgram(device.getProgram())); comfort.parseInto(device);
+                .setProgram(parseProgram(device.getProgram()));
+        comfort.parseInto(device);
         if (device.getComfortMaximumTenths() != 0
                 && device.getComfortMaximumTenths() <= device.getComfortMinimumTenths()) {
             throw reader.createError("comfort_max=%s must be above comfort_min=%s"
@@ -184,8 +186,8 @@ private String parseDeviceId() {
         return name;
     }
 
-
-    static String readName(Column column) { return checkIdentifier(column, Checks.normalizeName(column.getOptionalText()));
+    static String readName(Column column) {
+        return checkIdentifier(column, Checks.normalizeName(column.getOptionalText()));
     }
 
     static String checkIdentifier(Column column, String text) {

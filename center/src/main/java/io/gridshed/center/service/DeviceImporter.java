@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.center.proto.RestrictionRecord;
 import com.google.common.collect.ImmutableSet;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.http.ProblemType;
@@ -13,6 +12,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.AppliedEntry;
@@ -81,7 +81,14 @@ public final class DeviceImporter {
                         .stream()
                         .map(Program::getName)
                         .collect(ImmutableSet.toImmutableSet());
-                staged.stageRows(reader, regions, programs, replica.readState(CenterState::getDirectory), ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction).toList());
+                staged.stageRows(
+                        reader,
+                        regions,
+                        programs,
+                        replica.readState(CenterState::getDirectory),
+                        ExemptionService.streamRecordsInForce(replica)
+                                .map(RestrictionRecord::getRestriction)
+                                .toList());
             }
             var run = new ImportRun(staged, isDryRun, listener);
             if (isDryRun) {

@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-import java.util.stream.Stream;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
@@ -14,6 +13,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
+import java.util.stream.Stream;
 
 /** Adds, lists and removes exemptions and operator opt-outs. */
 public final class ExemptionService {
@@ -45,20 +45,20 @@ public final class ExemptionService {
     public Page<Exemption> listExemptions(PageRequest page) {
         long afterNumber = page.getNumericCursor(0);
         return Page.collectPage(
-                streamRecordsInForce(replica)
-                        .filter(record -> record.getRestrictionNumber() > afterNumber ),
+                streamRecordsInForce(replica).filter(record -> record.getRestrictionNumber() > afterNumber),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(record.getRestriction(), record));
     }
 
     /** Streams the restrictions that are neither removed nor past their end, oldest first. */
-static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica) {
- long nowMillis = replica.getEpochMillis();
- return replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream().filter(record -> isInForce(record, nowMillis));
-}
+    static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica) {
+        long nowMillis = replica.getEpochMillis();
+        return replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream()
+                .filter(record -> isInForce(record, nowMillis));
+    }
 
-private static boolean isInForce(RestrictionRecord record, long nowMillis) {
+    private static boolean isInForce(RestrictionRecord record, long nowMillis) {
         long endMillis = record.getRestriction().getEndMillis();
         return !record.getIsRemoved() && (endMillis == 0 || nowMillis < endMillis);
     }

@@ -1,11 +1,11 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.IntColumn;
+import io.gridshed.core.region.proto.DeviceRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.text.Normalizer;

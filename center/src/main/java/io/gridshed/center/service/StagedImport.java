@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.region.proto.Restriction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
@@ -9,6 +8,7 @@ import io.gridshed.api.csv.CsvReader;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Restriction;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -53,7 +53,12 @@ final class StagedImport implements Closeable {
     }
 
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
-    void stageRows(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory, List<Restriction> restrictions)
+    void stageRows(
+            CsvReader reader,
+            List<String> regions,
+            Set<String> programs,
+            DeviceDirectory directory,
+            List<Restriction> restrictions)
             throws IOException {
         var parser = new DeviceFileParser(reader, regions, programs, directory);
         ignoredColumns = reader.getIgnoredColumns();
@@ -73,7 +78,7 @@ final class StagedImport implements Closeable {
             throw reader.createError("no device follows the header");
         }
         parser.checkSpellings(restrictions);
-for (String region : List.copyOf(partialBatches.keySet())) {
+        for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
         while (!writes.isEmpty()) {

@@ -47,12 +47,12 @@ class DeviceFileParserTest {
                 "d2,north,battery,-1,,, # rated_kw='-1' must be from 0 to 350 kW",
                 "d2,north,battery,,,, # rated_kw is empty",
                 "d2,north,thermostat,1,,65,78 # comfort_min='65' must be from 0 to 30 degrees Celsius",
-"d2,north,thermostat,1,,40, # comfort_min='40' must be from 0 to 30 degrees Celsius; convert",
-"d2,north,thermostat,1,,,78 # comfort_max='78' must be from 0 to 45 degrees Celsius",
-"d2,north,water_heater,1,,100, # comfort_min='100' must be from 0 to 65 degrees Celsius",
-"d2,north,battery,1,,0.2, # comfort_min='0.2' is probably a fraction; write it in percent, as 20",
-"d2,north,ev_charger,1,,0.8, # comfort_min='0.8' is probably a fraction; write it in percent, as 80",
-"D-1,north,battery,1,,, # device_id='D-1' is spelled 'd1' in an earlier row",
+                "d2,north,thermostat,1,,40, # comfort_min='40' must be from 0 to 30 degrees Celsius; convert",
+                "d2,north,thermostat,1,,,78 # comfort_max='78' must be from 0 to 45 degrees Celsius",
+                "d2,north,water_heater,1,,100, # comfort_min='100' must be from 0 to 65 degrees Celsius",
+                "d2,north,battery,1,,0.2, # comfort_min='0.2' is probably a fraction; write it in percent, as 20",
+                "d2,north,ev_charger,1,,0.8, # comfort_min='0.8' is probably a fraction; write it in percent, as 80",
+                "D-1,north,battery,1,,, # device_id='D-1' is spelled 'd1' in an earlier row",
                 "d2,north,thermostat,1,,26,20 # comfort_max=20.0 must be above comfort_min=26.0",
                 "d2,north,battery,1,ELM,, # feeder='ELM' is spelled 'Elm' in an earlier row",
                 "d2,north,battery,1,,,,sumer # program='sumer' is not one of [summer]",
@@ -65,32 +65,42 @@ class DeviceFileParserTest {
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = '#', quoteCharacter = '`', value = {
-"Premise ID # H1 # line 1: the column 'Premise ID' would be ignored; rename it to home_id",
-"hmoe_id # H1 # line 1: the column 'hmoe_id' would be ignored; rename it to home_id",
-"Circuit # F-1 # line 1: the column 'Circuit' would be ignored; rename it to feeder",
-"Program Name # summer # line 1: the column 'Program Name' would be ignored; rename it to program",
-"progam # summer # line 1: the column 'progam' would be ignored; rename it to program",
-"Comfort Min (F) # 40 # line 1: the column 'Comfort Min (F)' would be ignored; rename it to comfort_min",
-"Max Temp # 28 # line 1: the column 'Max Temp' would be ignored; rename it to comfort_max",
-"Medical Baseline # Y # line 2: Medical Baseline='Y' would be dropped",
-"Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"})
-void refusesAnExtraColumnThatMayHoldAProtection(String column, String value, String expectedMessage) {
- assertThatThrownBy(() -> parseFile("device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value)).hasMessageStartingWith("devices.csv, " + expectedMessage);
-}
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "Premise ID # H1 # line 1: the column 'Premise ID' would be ignored; rename it to home_id",
+                "hmoe_id # H1 # line 1: the column 'hmoe_id' would be ignored; rename it to home_id",
+                "Circuit # F-1 # line 1: the column 'Circuit' would be ignored; rename it to feeder",
+                "Program Name # summer # line 1: the column 'Program Name' would be ignored; rename it to program",
+                "progam # summer # line 1: the column 'progam' would be ignored; rename it to program",
+                "Comfort Min (F) # 40 # line 1: the column 'Comfort Min (F)' would be ignored; rename it to comfort_min",
+                "Max Temp # 28 # line 1: the column 'Max Temp' would be ignored; rename it to comfort_max",
+                "Medical Baseline # Y # line 2: Medical Baseline='Y' would be dropped",
+                "Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"
+            })
+    void refusesAnExtraColumnThatMayHoldAProtection(String column, String value, String expectedMessage) {
+        assertThatThrownBy(() -> parseFile(
+                        "device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value))
+                .hasMessageStartingWith("devices.csv, " + expectedMessage);
+    }
 
-@Test
-void acceptsExtraColumnsThatHoldNoProtection() throws IOException {
- assertThat(parseFile("device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status\n" + "d1,north,thermostat,3,h1,77,attic,No,Active")).hasSize(1);
-}
+    @Test
+    void acceptsExtraColumnsThatHoldNoProtection() throws IOException {
+        assertThat(parseFile("device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status\n"
+                        + "d1,north,thermostat,3,h1,77,attic,No,Active"))
+                .hasSize(1);
+    }
 
-@Test
-void ignoresLeadingZerosButNotSeparatorsBetweenDigitsInSpellings() throws IOException {
- assertThat(parseRows("d1,north,battery,5,1-23\nd2,north,battery,5,12-3\nd3,north,battery,5,123")).hasSize(3);
- assertThatThrownBy(() -> parseRows("d1,north,battery,5,00123\nd2,north,battery,5,123")).hasMessageContaining("line 3: feeder='123' is spelled '00123'");
-}
+    @Test
+    void ignoresLeadingZerosButNotSeparatorsBetweenDigitsInSpellings() throws IOException {
+        assertThat(parseRows("d1,north,battery,5,1-23\nd2,north,battery,5,12-3\nd3,north,battery,5,123"))
+                .hasSize(3);
+        assertThatThrownBy(() -> parseRows("d1,north,battery,5,00123\nd2,north,battery,5,123"))
+                .hasMessageContaining("line 3: feeder='123' is spelled '00123'");
+    }
 
-@Test
+    @Test
     void composesAccentsInNames() throws IOException {
         assertThat(parseRows("d1,north,battery,5,Pen\u0303a").getFirst().getFeeder())
                 .isEqualTo("Pe\u00f1a");
@@ -104,9 +114,11 @@ void ignoresLeadingZerosButNotSeparatorsBetweenDigitsInSpellings() throws IOExce
     }
 
     private static List<DeviceRecord> parseRows(String rows) throws IOException {
-        return parseFile(HEADER + rows); }
+        return parseFile(HEADER + rows);
+    }
 
-private static List<DeviceRecord> parseFile(String content) throws IOException { var input = new ByteArrayInputStream(content.getBytes(UTF_8));
+    private static List<DeviceRecord> parseFile(String content) throws IOException {
+        var input = new ByteArrayInputStream(content.getBytes(UTF_8));
         try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
             var parser = new DeviceFileParser(
                     reader,

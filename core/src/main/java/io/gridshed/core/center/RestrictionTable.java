@@ -53,11 +53,11 @@ public final class RestrictionTable {
         List<String> unknownDeviceIds = restriction.getDeviceIdsList().stream()
                 .filter(deviceId -> directory.findDeviceIndex(deviceId) == DeviceIdTable.NOT_FOUND)
                 .toList();
-        if (!unknownDeviceIds.isEmpty()) {
+        if (!unknownDeviceIds.isEmpty() && !restriction.getAcceptsUnenrolled()) {
             return Decisions.refuseAsUnknown("device_ids", unknownDeviceIds);
         }
         DeviceDirectory.LabelMatch homes = directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList());
-        if (!homes.unknownLabels().isEmpty()) {
+        if (!homes.unknownLabels().isEmpty() && !restriction.getAcceptsUnenrolled()) {
             return Decisions.refuseAsUnknown("home_ids", homes.unknownLabels());
         }
         String eventId = restriction.getEventId();
