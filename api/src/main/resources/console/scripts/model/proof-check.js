@@ -63,6 +63,11 @@ function encodeRow({ participant, ...row }) {
     row.reading_count,
     row.input_hash,
   ];
+  // A row of format version 1 has no ramps.
+  if (row.ramps) {
+    const { ramp_in_shed_wh: rampInWh, ramp_out_shed_wh: rampOutWh } = row.ramps;
+    fields.push(participant.metering ?? "", participant.handover_seconds ?? 0, rampInWh, rampOutWh);
+  }
   return fields.flatMap((field) => {
     const bytes = encodeText(String(field));
     return [...encodeInteger(bytes.length).reverse(), ...bytes];
