@@ -1,5 +1,6 @@
 package io.gridshed.benchmarks;
 
+import io.gridshed.core.device.MeterRange;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.api.cluster.ClusterInitializer;
@@ -45,7 +46,7 @@ final class GridshedStore implements ComparedStore {
     private static final int REPLICA_COUNT = 3;
     private static final ReadingGrid GRID = new ReadingGrid(300);
     private static final long FIRST_INTERVAL = 6_000_000;
-    private static final int RATED_WATTS = 5000;
+    private static final MeterRange METER_RANGE = new MeterRange(-24_000, 24_000);
     private static final int DEVICES_PER_READ = 2048;
     private static final Duration CREDIT_POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -122,7 +123,7 @@ final class GridshedStore implements ComparedStore {
         var source = new ReadingsStateMachine(GRID, store, results, results);
         ReplicatedLog log = RaftLog.startLog(options, source);
         var validator = new ReadingValidator(
-                GRID, ReadingSettings.DEFAULT, _ -> RATED_WATTS, () -> toMillis(workload.getIntervalCount()));
+                GRID, ReadingSettings.DEFAULT, _ -> METER_RANGE, () -> toMillis(workload.getIntervalCount()));
         var sink =
                 new LogReadingSink(log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
         return new Replica(directory, store, source, log, sink);

@@ -49,7 +49,7 @@ public final class RegionNode {
                     .awaitReady()
                     .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
             RegionReadings readings =
-                    RegionReadings.startReadings(context, control, resultStore, resultStore, controlReady);
+                    RegionReadings.startReadings(context, control, observations, resultStore, resultStore, controlReady);
             closer.register(readings::close);
             RegionResults results = RegionResults.startResults(
                     context, control, readings.getSource(), readings.getResultsLog(), resultStore);

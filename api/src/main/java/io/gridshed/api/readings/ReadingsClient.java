@@ -1,5 +1,6 @@
 package io.gridshed.api.readings;
 
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
@@ -22,7 +23,7 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
      * @param isDryRun whether to check the file and change nothing
      */
     public record Upload(
-            Path file, @Nullable ZoneId timeZone, @Nullable String region, boolean isDryRun) {}
+            Path file, @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat, @Nullable String region, boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
         return sendFile(
@@ -42,7 +43,8 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
     private ReadingFileReport sendFile(ApiRequest target, Upload upload) {
         ApiRequest request = target.withQuery("file_name", upload.file().getFileName())
                 .withQuery("time_zone", upload.timeZone())
-                .withQuery("region", upload.region())
+                .withQuery("date_format", upload.dateFormat())
+.withQuery("region", upload.region())
                 .withQuery("dry_run", upload.isDryRun())
                 .withFile(Route.CSV, upload.file());
         return client.sendUpload(request, ReadingFileReport.class, progressListener);

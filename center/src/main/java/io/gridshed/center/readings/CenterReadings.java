@@ -1,5 +1,6 @@
 package io.gridshed.center.readings;
 
+import io.gridshed.api.csv.DateFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -35,7 +36,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The routes that import and correct readings. A file is checked whole before any of it is stored. */
+/** The routes for readings and meters. A file is checked whole before any of it is stored. */
 public final class CenterReadings {
     private static final long MAX_FILE_BYTES = 16L << 30;
     private static final int MAX_REASON_LENGTH = 500;
@@ -60,7 +61,8 @@ public final class CenterReadings {
                         .respondWith(reports, (request, output) -> acceptFile(request, null, output)),
                 defineRoute(ReadingsClient.CORRECTION_PATH, "Replace readings with those of a CSV file")
                         .addQueryParameter("reason", "Why the readings change. Required.")
-                        .respondWith(reports, (request, output) -> acceptFile(request, getReason(request), output)));
+                        .respondWith(reports, (request, output) -> acceptFile(request, getReason(request), output)),
+new FaultyMeterRoutes(context).createRoute());
     }
 
     private static Route.Builder defineRoute(String path, String summary) {
@@ -69,6 +71,7 @@ public final class CenterReadings {
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")
                 .addQueryParameter("time_zone", "The time zone of times without a UTC offset.")
+                .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, for dates that end with the year.")
                 .addQueryParameter("region", "The region that owned the devices, if they have moved since.");
     }
 
@@ -127,6 +130,7 @@ public final class CenterReadings {
                 request.findQueryParameter("time_zone")
                         .map(CenterReadings::parseTimeZone)
                         .orElse(null),
+                request.findQueryParameter("date_format").map(DateFormat::parseFormat).orElse(null),
                 isCorrection,
                 deviceId -> {
                     int index = directory.findDeviceIndex(deviceId);

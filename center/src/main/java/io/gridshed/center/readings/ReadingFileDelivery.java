@@ -1,5 +1,8 @@
 package io.gridshed.center.readings;
 
+import java.util.List;
+import com.google.common.collect.Iterables;
+import io.gridshed.api.readings.proto.ReadingFileReply;
 import com.google.common.base.Stopwatch;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.readings.ReadingFileReport;
@@ -31,6 +34,7 @@ final class ReadingFileDelivery {
     private final UnaryOperator<ReadingFileBatch> batchCompleter;
     private final Function<String, SiteCaller> regionClients;
     private final OutputStream reportOutput;
+    private final ReadingFileReply.Builder totals = ReadingFileReply.newBuilder();
     private long storedCount;
 
     /** @param batchCompleter adds the fields that all batches of the request share */
@@ -58,6 +62,7 @@ final class ReadingFileDelivery {
     /** Stores the batches, and reports progress and the outcome. */
     void storeBatches() throws IOException {
         batches.position(0);
+        totals.clear();
         var sinceReport = Stopwatch.createStarted();
         for (ReadingFileBatch batch = readBatch(); batch != null; batch = readBatch()) {
             try {
@@ -82,7 +87,7 @@ final class ReadingFileDelivery {
         long readingCount = readingCountByRegion.values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        new ReadingFileReport(outcome, detail, readingCount, storedCount, readingCountByRegion).writeLine(reportOutput);
+        new ReadingFileReport(outcome, detail, readingCount, storedCount, totals.getCountedCount(), totals.getRepeatedCount(), totals.getConflictCount(), totals.getImpossibleCount(), List.copyOf(totals.getProblemsList()), readingCountByRegion).writeLine(reportOutput);
     }
 
     private @Nullable ReadingFileBatch readBatch() throws IOException {
@@ -92,12 +97,17 @@ final class ReadingFileDelivery {
     }
 
     private void callRegion(
-            ReadingFileBatch batch, BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, Object> method) {
-        regionClients
+            ReadingFileBatch batch, BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, ReadingFileReply> method) {
+        ReadingFileReply reply = regionClients
                 .apply(batch.getRegion())
                 .callSite(
                         CALL_TIMEOUT,
                         HEDGE_DELAY,
                         channel -> method.apply(RegionReadingsServiceGrpc.newBlockingStub(channel), batch));
+        totals.setCountedCount(totals.getCountedCount() + reply.getCountedCount())
+                .setRepeatedCount(totals.getRepeatedCount() + reply.getRepeatedCount())
+                .setConflictCount(totals.getConflictCount() + reply.getConflictCount())
+                .setImpossibleCount(totals.getImpossibleCount() + reply.getImpossibleCount())
+                .addAllProblems(Iterables.limit(reply.getProblemsList(), ReadingFileReport.MAX_PROBLEM_COUNT - totals.getProblemsCount()));
     }
 }

@@ -1,5 +1,8 @@
 package io.gridshed.center.readings;
 
+import static com.google.common.base.Verify.verify;
+import io.gridshed.core.readings.EnergySplit;
+import io.gridshed.api.csv.DateFormat;
 import com.google.protobuf.ByteString;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.readings.ReadingColumns;
@@ -17,10 +20,16 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of one readings file into batches by region. A row with an empty {@code energy_wh} is skipped. */
+/** Turns the rows of one readings file into batches by region. A row without an energy is skipped. */
 final class ReadingFileParser {
     /** Few enough that each region's corrections fit into one batch, and so apply atomically. */
     static final int MAX_CORRECTION_COUNT = 40_000;
+
+    /** Splitting a longer interval evenly would move most of an event's shed out of its window. */
+    private static final int MAX_ROW_SECONDS = 3600;
+
+    /** What the first reading of a row can take in a chunk, beyond the one byte that each of its readings takes. */
+    private static final int MAX_EXTRA_ROW_BYTES = 4;
 
     private final CsvReader reader;
     private final Options options;
@@ -32,11 +41,14 @@ final class ReadingFileParser {
     private final Map<String, Long> readingCountByRegion = new TreeMap<>();
     private final Map<ReadingKey, Long> correctionLines = new HashMap<>();
     private String runRegion = "";
+    private int runRowCount;
+    private long runPartition;
+    private long runEndInterval;
 
     /** @param regionFinder maps a device identifier to the region that receives its rows, if it is enrolled */
     record Options(
             ReadingGrid grid,
-            @Nullable ZoneId timeZone,
+            @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat,
             boolean isCorrection,
             Function<String, Optional<String>> regionFinder) {}
 
@@ -52,7 +64,7 @@ final class ReadingFileParser {
         this.reader = reader;
         this.options = options;
         this.output = output;
-        columns = new ReadingColumns(reader, options.timeZone());
+        columns = new ReadingColumns(reader, options.timeZone(), options.dateFormat());
         chunk = new ReadingChunk.Builder(options.grid().getIntervalSeconds());
     }
 
@@ -62,7 +74,7 @@ final class ReadingFileParser {
             if (!columns.isMissing()) {
                 parseRow();
             } else if (options.isCorrection()) {
-                throw columns.energy().createError("is empty; a correction needs a value");
+                throw columns.getEnergyColumn().createError("is empty; a correction needs a value");
             }
         }
         finishRun();
@@ -76,33 +88,59 @@ final class ReadingFileParser {
     }
 
     private void parseRow() throws IOException {
+        ReadingGrid grid = options.grid();
         String deviceId = columns.getDeviceId();
-        long startMillis = parseStartMillis();
+        int readingCount = parseReadingCount();
+        long firstInterval = parseFirstInterval();
         int wattHours = columns.getWattHours();
-        if (options.isCorrection()) {
-            checkCorrection(new ReadingKey(deviceId, startMillis));
-        }
-        if (!deviceId.equals(run.getDeviceId()) || !chunk.tryAdd(startMillis, wattHours, 0, 0, 0)) {
+        if (!canExtendRun(deviceId, firstInterval, readingCount)) {
             finishRun();
             runRegion = options.regionFinder()
                     .apply(deviceId)
-                    .orElseThrow(() -> columns.deviceId().createError("is not enrolled"));
-            run.setDeviceId(deviceId).setFirstLine(reader.getLineNumber());
-            chunk.tryAdd(startMillis, wattHours, 0, 0, 0);
+                    .orElseThrow(() -> columns.getDeviceIdColumn().createError("is not enrolled"));
+            runPartition = grid.getPartition(firstInterval);
+            run.setDeviceId(deviceId).setFirstLine(reader.getLineNumber()).setReadingsPerRow(readingCount);
         }
-        run.setLastLine(reader.getLineNumber());
+        for (int offset = 0; offset < readingCount; offset++) {
+            long startMillis = grid.getStartMillis(firstInterval + offset);
+            if (options.isCorrection()) {
+                checkCorrection(new ReadingKey(deviceId, startMillis));
+            }
+            int partWattHours = (int) EnergySplit.getPartWattHours(wattHours, offset, readingCount);
+            verify(chunk.tryAdd(startMillis, partWattHours, 0, 0, 0), "line=%s does not fit its chunk", reader.getLineNumber());
+        }
+        runRowCount++;
+        runEndInterval = firstInterval + readingCount;
     }
 
-    private long parseStartMillis() {
-        int intervalSeconds = options.grid().getIntervalSeconds();
-        if (columns.getIntervalSeconds() != intervalSeconds) {
-            throw columns.length().createError("differs from the cluster's reading_interval_s=" + intervalSeconds);
+    private boolean canExtendRun(String deviceId, long firstInterval, int readingCount) {
+        return deviceId.equals(run.getDeviceId())
+                && reader.getLineNumber() == run.getFirstLine() + runRowCount
+                && readingCount == run.getReadingsPerRow()
+                && firstInterval == runEndInterval
+                && options.grid().getPartition(firstInterval) == runPartition
+                && (runRowCount + 1) * (readingCount + MAX_EXTRA_ROW_BYTES) <= ReadingChunk.MAX_READING_COUNT;
+    }
+
+    /** Returns how many intervals of the grid the row covers. */
+    private int parseReadingCount() {
+        int gridSeconds = options.grid().getIntervalSeconds();
+        int rowSeconds = columns.getIntervalSeconds();
+        if (rowSeconds % gridSeconds != 0 || rowSeconds > MAX_ROW_SECONDS) {
+            throw columns.getLengthColumn()
+                    .createError("must be a multiple of the cluster's reading_interval_s=%d, and at most %d"
+                            .formatted(gridSeconds, MAX_ROW_SECONDS));
         }
+        return rowSeconds / gridSeconds;
+    }
+
+    private long parseFirstInterval() {
+        int gridSeconds = options.grid().getIntervalSeconds();
         long startMillis = columns.getStartMillis();
-        if (!options.grid().isAligned(startMillis, intervalSeconds)) {
-            throw columns.start().createError("is not a multiple of reading_interval_s=" + intervalSeconds);
+        if (!options.grid().isAligned(startMillis, gridSeconds)) {
+            throw columns.getStartColumn().createError("is not a multiple of reading_interval_s=" + gridSeconds);
         }
-        return startMillis;
+        return options.grid().getInterval(startMillis);
     }
 
     private void checkCorrection(ReadingKey key) {
@@ -111,13 +149,12 @@ final class ReadingFileParser {
             throw reader.createError("corrects the same device and interval as line " + earlierLine);
         }
         if (correctionLines.size() > MAX_CORRECTION_COUNT) {
-            throw reader.createError("the file has more than " + MAX_CORRECTION_COUNT + " corrections; split it");
+            throw reader.createError("the file corrects more than " + MAX_CORRECTION_COUNT + " intervals; split it");
         }
     }
 
     private void finishRun() throws IOException {
-        int readingCount = chunk.getReadingCount();
-        if (readingCount == 0) {
+        if (runRowCount == 0) {
             return;
         }
         byte[] encoded = chunk.build().getEncoded();
@@ -131,8 +168,9 @@ final class ReadingFileParser {
         partial.sizeBytes += sizeBytes;
         partial.batch
                 .setRegion(runRegion)
-                .setReadingCount(partial.batch.getReadingCount() + readingCount)
+                .setReadingCount(partial.batch.getReadingCount() + runRowCount)
                 .addRuns(run.setChunk(ByteString.copyFrom(encoded)).build());
-        readingCountByRegion.merge(runRegion, (long) readingCount, Long::sum);
+        readingCountByRegion.merge(runRegion, (long) runRowCount, Long::sum);
+runRowCount = 0;
     }
 }

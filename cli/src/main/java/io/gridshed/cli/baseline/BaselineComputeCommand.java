@@ -1,5 +1,7 @@
 package io.gridshed.cli.baseline;
 
+import picocli.CommandLine.Mixin;
+import io.gridshed.cli.common.DateFormatOption;
 import static io.gridshed.api.operator.Checks.checkInput;
 
 import io.gridshed.api.format.InvalidInputException;
@@ -59,6 +61,9 @@ final class BaselineComputeCommand implements Callable<Integer> {
             description = "The IANA time zone that defines days, and times that have no UTC offset.")
     private ZoneId timeZone = ZoneOffset.UTC;
 
+    @Mixin
+    private DateFormatOption dateFormat = new DateFormatOption();
+
     @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
     private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
 
@@ -107,7 +112,7 @@ final class BaselineComputeCommand implements Callable<Integer> {
         checkInput(
                 method != BaselineMethod.CONTROL_GROUP || !controlIds.isEmpty(),
                 "--method control_group needs --control-ids");
-        ReadingsTable table = ReadingsTable.readFile(readingsFile, timeZone, start);
+        ReadingsTable table = ReadingsTable.readFile(readingsFile, timeZone, dateFormat.getDateFormat(), start);
         checkDeviceIds("--control-ids", controlIds, table);
         checkDeviceIds("--battery-ids", batteryIds, table);
         VerificationParameters parameters = createParameters(table, table.roundUpToGrid(end));

@@ -1,5 +1,7 @@
 package io.gridshed.cli.baseline;
 
+import org.jspecify.annotations.Nullable;
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.readings.ReadingColumns;
@@ -23,16 +25,16 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
     private static final int SECONDS_PER_HOUR = 3600;
 
     /** A row with an empty {@code energy_wh} is a missing reading. Times without an offset are in {@code timeZone}. */
-    static ReadingsTable readFile(Path file, ZoneId timeZone, Instant eventStart) throws IOException {
+    static ReadingsTable readFile(Path file, ZoneId timeZone, @Nullable DateFormat dateFormat, Instant eventStart) throws IOException {
         try (CsvReader reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
-            var columns = new ReadingColumns(reader, timeZone);
+            var columns = new ReadingColumns(reader, timeZone, dateFormat);
             if (!reader.nextRow()) {
                 throw new InvalidInputException(file + ": the file has no readings");
             }
             long firstLineNumber = reader.getLineNumber();
             int intervalSeconds = columns.getIntervalSeconds();
             if (intervalSeconds < MIN_INTERVAL_SECONDS || SECONDS_PER_HOUR % intervalSeconds != 0) {
-                throw columns.length()
+                throw columns.getLengthColumn()
                         .createError("must divide " + SECONDS_PER_HOUR + " and be at least " + MIN_INTERVAL_SECONDS);
             }
             long intervalMillis = intervalSeconds * 1000L;
@@ -41,14 +43,14 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
             var table = new ReadingsTable(windowStart, intervalSeconds, new TreeMap<>());
             do {
                 if (columns.getIntervalSeconds() != intervalSeconds) {
-                    throw columns.length()
+                    throw columns.getLengthColumn()
                             .createError("differs from %d on line %d; a file must have one interval length"
                                     .formatted(intervalSeconds, firstLineNumber));
                 }
                 long offsetMillis = columns.getStartMillis() - windowStart.toEpochMilli();
                 long offset = offsetMillis / intervalMillis;
                 if (offsetMillis % intervalMillis != 0 || offset != (int) offset) {
-                    throw columns.start()
+                    throw columns.getStartColumn()
                             .createError("is not on the grid of %d s that starts on line %d, or is centuries away"
                                     .formatted(intervalSeconds, firstLineNumber));
                 }

@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
             ImportCommand.class,
             CredentialsCommand.class,
             ShowCommand.class,
+            FaultyMetersCommand.class,
             DeviceCommand.Exempt.class,
             DeviceCommand.OptOut.class,
             DeviceCommand.Move.class,

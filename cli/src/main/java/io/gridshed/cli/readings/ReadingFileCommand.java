@@ -1,5 +1,8 @@
 package io.gridshed.cli.readings;
 
+import java.io.PrintWriter;
+import picocli.CommandLine.Mixin;
+import io.gridshed.cli.common.DateFormatOption;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -22,11 +25,14 @@ import picocli.CommandLine.Parameters;
 abstract class ReadingFileCommand extends OperatorCommand {
     @Parameters(
             paramLabel = "FILE",
-            description = "CSV with device_id, interval_start, interval_seconds and energy_wh.")
+            description = "CSV with device_id, interval_start, interval_seconds, and energy_wh or energy_kwh.")
     private @Nullable Path file;
 
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "The time zone of times without a UTC offset.")
     private @Nullable ZoneId timeZone;
+
+    @Mixin
+    private DateFormatOption dateFormat = new DateFormatOption();
 
     @Option(
             names = "--owner-region",
@@ -48,14 +54,29 @@ abstract class ReadingFileCommand extends OperatorCommand {
         getErr().println("Checking " + path);
         var readingsClient = new ReadingsClient(client, progress -> getErr().println(describeProgress(progress)));
         ReadingFileReport report =
-                sendFile(readingsClient, new ReadingsClient.Upload(path, timeZone, region, isDryRun));
-        printResult(
-                report,
-                out -> out.println((describeProgress(report) + " " + requireNonNullElse(report.detail(), "")).strip()));
-        return report.outcome() == Outcome.ACKNOWLEDGED ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+                sendFile(readingsClient, new ReadingsClient.Upload(path, timeZone, dateFormat.getDateFormat(), region, isDryRun));
+        printResult(report, out -> printReport(report, out));
+        if (report.outcome() != Outcome.ACKNOWLEDGED) {
+            return ExitStatus.PENDING;
+        }
+        return report.problems().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    private static void printReport(ReadingFileReport report, PrintWriter out) {
+        out.printf(
+                "Of %,d readings: %,d counted, %,d repeated, %,d conflicted, %,d impossible.%n",
+                report.readingCount(), report.countedCount(), report.repeatedCount(), report.conflictCount(), report.impossibleCount());
+        report.problems().forEach(out::println);
+        if (report.conflictCount() > 0) {
+            out.println("The earlier value of a conflicting reading stays in effect; 'readings correct' replaces it."
+                    + " An interval needs one row with its net energy, not one row per channel.");
+        }
+        if (report.detail() != null) {
+            out.println(report.detail());
+        }
     }
 
     private static String describeProgress(ReadingFileReport report) {
-        return "Stored %,d of %,d readings.".formatted(report.storedCount(), report.readingCount());
+        return "Processed %,d of %,d readings.".formatted(report.storedCount(), report.readingCount());
     }
 }

@@ -155,7 +155,7 @@ class BaselineComputeTest {
             value = {
                 "home,2026-08-14T16:30-05:00,3600,1 | is not on the grid",
                 "home,2026-08-14T16:00-05:00,900,1 | a file must have one interval length",
-                "home,2026-08-14T16:00-05:00,3600,1.5 | is not an integer",
+                "home,2026-08-14T16:00-05:00,3600,1.5 kWh | is not a number",
                 "home,2026-08-14T16:00-05:00,3600,9999999999 | is out of range",
                 "home,2026-11-01 01:00,3600,1 | occurs twice"
             })

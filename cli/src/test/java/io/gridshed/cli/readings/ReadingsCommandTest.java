@@ -1,5 +1,13 @@
 package io.gridshed.cli.readings;
 
+import java.util.stream.IntStream;
+import java.util.Locale;
+import java.time.format.DateTimeFormatter;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.device.DeviceRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -48,6 +56,7 @@ class ReadingsCommandTest {
             Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofDays(1));
 
     private static final Closer CLOSER = Closer.create();
+    private static final DeviceObservations OBSERVATIONS = new DeviceObservations();
 
     @TempDir
     static Path directory;
@@ -66,11 +75,11 @@ class ReadingsCommandTest {
         NodeContext region = NodeContext.openContext(
                 cluster, config.getSiteNodes("north").getFirst().id());
         CLOSER.register(region::close);
-        control = RegionControl.startControl(region, new DeviceObservations());
+        control = RegionControl.startControl(region, OBSERVATIONS);
         CLOSER.register(control::close);
         ResultStore results = ResultStore.openStore(region);
         readings = RegionReadings.startReadings(
-                region, control, results, results, CompletableFuture.completedFuture(null));
+                region, control, OBSERVATIONS, results, results, CompletableFuture.completedFuture(null));
         CLOSER.register(readings::close);
         List<BindableService> services =
                 new ArrayList<>(control.createServices(_ -> CapacityQuote.getDefaultInstance()));
@@ -82,7 +91,7 @@ class ReadingsCommandTest {
         CLOSER.register(CenterNode.startNode(center));
 
         String devices =
-                "device_id,region,device_type,rated_kw\na,north,battery,5\nb,north,battery,5\nc,north,battery,5\nd,north,battery,5\n";
+                "device_id,region,device_type,rated_kw\n" + "abcdefghijk".replaceAll(".", "$0,north,battery,5\n");
         Run enrollment = await().atMost(Duration.ofMinutes(2))
                 .until(() -> sendFile(devices, "device", "import"), run -> run.exitStatus() != ExitStatus.PENDING);
         assertThat(enrollment.exitStatus()).as(enrollment.output()).isZero();
@@ -107,7 +116,7 @@ class ReadingsCommandTest {
         Run run = sendFile(file, "readings", "import", "--time-zone=-06:00");
 
         assertThat(run.exitStatus()).isZero();
-        assertThat(run.output()).contains("Stored 2 of 2 readings");
+        assertThat(run.output()).contains("Of 2 readings: 2 counted, 0 repeated");
         assertThat(readValues("a")).containsExactly(-12, null, 30);
     }
 
@@ -149,13 +158,90 @@ class ReadingsCommandTest {
     void refusedFileNamesLineAndChangesNothing() throws IOException {
         assertRefused(formatRow("unknown", 300, "1"), "is not enrolled", "import");
         assertRefused(formatRow("c", 301, "1"), "not a multiple of reading_interval_s=300", "import");
-        assertRefused("c,%s,900,1\n".formatted(START), "differs from the cluster's", "import");
-        assertRefused(formatRow("c", 300, "1.5"), "energy_wh", "import");
+        assertRefused("c,%s,400,1\n".formatted(START), "must be a multiple of the cluster's", "import");
+        assertRefused(formatRow("c", 300, "\"1,500\""), "energy_wh", "import");
+assertRefused("c,%s,86400,1\n".formatted(START), "at most 3600", "import");
+assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "correct", "--reason=test");
         assertRefused(formatRow("c", 3 * 86_400, "1"), "is in the future", "import");
-        assertRefused(formatRow("c", -50 * 86_400, "1"), "older than retention_days=45", "import");
+        assertRefused(formatRow("c", -105 * 86_400, "1"), "older than retention_days=100", "import");
         assertRefused(formatRow("c", 0, "2"), "same device and interval as line 2", "correct", "--reason=test");
 
         assertThat(readValues("c")).containsExactly(null, null, null);
+    }
+
+    @Test
+    void reportsWhatCountedRepeatedConflictedOrWasImpossible() throws IOException {
+        sendFile(HEADER + formatRow("e", 0, "10"), "readings", "import");
+        String file = HEADER + formatRow("e", 0, "10") + formatRow("e", 0, "11") + formatRow("e", 300, "40")
+                + formatRow("e", 300, "-7") + formatRow("e", 600, "-900");
+
+        for (String option : List.of("--dry-run=true", "--dry-run=false")) {
+            Run run = sendFile(file, "readings", "import", option);
+
+            assertThat(run.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+            assertThat(run.output()).contains(
+                    "Of 5 readings: 1 counted, 1 repeated, 2 conflicted, 1 impossible.",
+                    "line 3: 11 Wh for device_id=e conflicts with the 10 Wh",
+                    "line 5: -7 Wh for device_id=e conflicts with the 40 Wh",
+                    "line 6: -900 Wh in 300 s is impossible for device_id=e, which has meter_min_kw=-10.0");
+        }
+        assertThat(readValues("e")).containsExactly(10, 40, null);
+    }
+
+    @Test
+    void splitsALongIntervalAmongItsMissingReadings() throws IOException {
+        sendFile(HEADER + formatRow("g", 300, "101"), "readings", "import");
+        String file = HEADER.replace("_wh", "_kwh") + "f,%s,900,0.452\ng,%s,900,0.452\n".formatted(START, START);
+
+        assertThat(sendFile(file, "readings", "import").output()).contains("2 counted, 0 repeated, 0 conflicted");
+        assertThat(sendFile(file, "readings", "import").output()).contains("0 counted, 2 repeated, 0 conflicted");
+
+        assertThat(readValues("f")).containsExactly(150, 151, 151);
+        assertThat(readValues("g")).containsExactly(175, 101, 176);
+    }
+
+    @Test
+    void importsHourlyHistoryAndCorrectsItNinetyDaysLate() throws IOException {
+        DateTimeFormatter format = DateTimeFormatter.ofPattern("M/d/uuuu H:mm", Locale.ROOT).withZone(ZoneOffset.UTC);
+        List<String> rows = IntStream.range(0, 90 * 24)
+                .mapToObj(hour -> "h,%s,3600,%d\n".formatted(format.format(START.minusSeconds(3600L * hour)), 1200 + hour))
+                .toList()
+                .reversed();
+        String dateOption = "--date-format=MM/DD/YYYY";
+
+        assertThat(sendFile(HEADER + String.join("", rows), "readings", "import", "--time-zone=UTC", dateOption).output())
+                .contains("Of 2,160 readings: 2,160 counted");
+        assertThat(readValues("h")).containsExactly(100, 100, 100);
+
+        String corrected = HEADER + rows.getFirst().replaceFirst(",\\d+\n", ",77\n");
+        sendFile(corrected, "readings", "correct", "--reason=late", "--time-zone=UTC", dateOption);
+        assertThat(sendFile(corrected, "readings", "import", "--time-zone=UTC", dateOption).output()).contains("1 repeated");
+    }
+
+    @Test
+    void listsMetersWithImpossibleReadingsOrPower() {
+        DeviceRegistry registry = control.getState().getRegistry();
+        uploadReadings(registry.findDeviceIndex("i"), 240, 5000);
+        uploadReadings(registry.findDeviceIndex("j"), 12, -5000);
+        OBSERVATIONS.recordMeasurement(registry.findDeviceIndex("k"), PowerMeasurement.packMeasurement(1, Integer.MAX_VALUE, false), 0);
+
+        await().atMost(Duration.ofMinutes(3)).untilAsserted(() -> assertThat(runCommand("device", "faulty-meters").output())
+                .isEqualToNormalizingWhitespace("""
+                        DEVICE REGION DIAGNOSIS DISQUALIFIED
+                        i north above_range yes
+                        j north below_range no
+                        k north power_out_of_range no
+                        """));
+    }
+
+    private static void uploadReadings(int deviceIndex, int readingCount, int wattHours) {
+        var chunk = new ReadingChunk.Builder(300);
+        for (int offset = 0; offset < readingCount; offset++) {
+            chunk.tryAdd(START.plusSeconds(7200 + 300L * offset).toEpochMilli(), wattHours, 0, 0, 0);
+        }
+        var batch = new ReadingBatch();
+        batch.addChunk(deviceIndex, chunk.build());
+        readings.getSink().submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
     }
 
     private static void assertRefused(String thirdLine, String cause, String... subcommand) throws IOException {

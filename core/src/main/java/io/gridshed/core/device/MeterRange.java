@@ -8,6 +8,9 @@ public record MeterRange(int minimumWatts, int maximumWatts) {
     /** The largest magnitude of a bound that can be enrolled. */
     public static final int MAX_WATTS = 1_000_000;
 
+    /** What an idle appliance reads, with its standby power. */
+    public static final MeterRange IDLE = new MeterRange(0, 0);
+
     /** Allows for a wrong rating, for auxiliary loads such as a fan, and for a high supply voltage. */
     private static final int DEFAULT_RATED_POWER_FACTOR = 2;
 
@@ -38,6 +41,11 @@ public record MeterRange(int minimumWatts, int maximumWatts) {
     /** Returns whether a working meter can report {@code powerWatts}. */
     public boolean isPlausible(int powerWatts) {
         return powerWatts >= minimumWatts - TOLERANCE_WATTS && powerWatts <= maximumWatts + TOLERANCE_WATTS;
+    }
+
+    /** Returns whether a working meter can report {@code wattHours} for an interval. */
+    public boolean isPlausibleEnergy(long wattHours, int intervalSeconds) {
+        return wattHours >= getMinimumWattHours(intervalSeconds) && wattHours <= getMaximumWattHours(intervalSeconds);
     }
 
     /** Returns the lowest plausible reading of an interval. */

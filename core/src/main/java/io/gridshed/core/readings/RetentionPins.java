@@ -4,8 +4,8 @@ package io.gridshed.core.readings;
 @FunctionalInterface
 public interface RetentionPins {
     /**
-     * Returns whether any reading from {@code startMillis} to {@code endMillis} (exclusive) must be kept. Called on the
-     * apply thread of the readings log; the answer must depend only on that log's entries.
+     * Returns whether any reading from {@code startMillis} to {@code endMillis} (exclusive) must be kept. Thread-safe.
+     * The answer must depend only on the applied entries of the readings log.
      */
     boolean isPinned(long startMillis, long endMillis);
 }

@@ -20,7 +20,8 @@ public final class ReadingCursor {
     private int curtailedSeconds;
     private long epoch;
     private long index;
-    private long largestMagnitude;
+    private int lowestWattHours;
+    private int highestWattHours;
 
     /** Reads the header of an encoded chunk and positions this cursor before its first reading. */
     public ReadingCursor openChunk(byte[] array, int offset, int length) {
@@ -44,6 +45,8 @@ public final class ReadingCursor {
         curtailedSeconds = 0;
         epoch = 0;
         index = 0;
+        lowestWattHours = Integer.MAX_VALUE;
+        highestWattHours = Integer.MIN_VALUE;
         return this;
     }
 
@@ -82,14 +85,19 @@ public final class ReadingCursor {
         int position = reader.getPosition();
         int lastPosition = position + reader.getRemaining() - 1;
         int energy = energyWattHours;
-        int magnitude = Math.abs(energy);
+        int lowest = energy;
+        int highest = energy;
+        // A run changes the energy by less than 2^12 per reading, so only its first value can be near an overflow.
+        if (Math.abs(energy) >>> SAFE_MAGNITUDE_BITS != 0) {
+ endCount = 1;
+}
         int count = 0;
         while (true) {
             if (wattHours != null) {
                 wattHours[count] = energy;
             }
             // A status, a difference of over two bytes and an energy that could overflow are left to advanceReading.
-            if (++count == endCount || position > lastPosition || magnitude >>> SAFE_MAGNITUDE_BITS != 0) {
+            if (++count == endCount || position > lastPosition) {
                 break;
             }
             int tagged = bytes[position];
@@ -104,18 +112,19 @@ public final class ReadingCursor {
             }
             position++;
             energy += (tagged >>> 2) ^ -(tagged >>> 1 & 1);
-            magnitude = Math.max(magnitude, Math.abs(energy));
+            lowest = Math.min(lowest, energy);
+highest = Math.max(highest, energy);
         }
         reader.skipBytes(position - reader.getPosition());
         readingIndex += count - 1;
         energyWattHours = energy;
-        largestMagnitude = Math.max(largestMagnitude, Integer.toUnsignedLong(magnitude));
+        lowestWattHours = Math.min(lowestWattHours, lowest);
+highestWattHours = Math.max(highestWattHours, highest);
         return count;
     }
 
-    /** Decodes the remaining readings, checks that no byte follows them, and returns their largest absolute energy. */
-    public long validateRemaining() {
-        largestMagnitude = 0;
+    /** Decodes the remaining readings, and checks that no byte follows them. */
+    public void validateRemaining() {
         boolean hasReading = true;
         while (hasReading) {
             hasReading = advanceRun(null, Integer.MAX_VALUE) > 0;
@@ -123,7 +132,16 @@ public final class ReadingCursor {
         if (reader.getRemaining() != 0) {
             throw new MalformedMessageException("chunk has trailingByteCount=" + reader.getRemaining());
         }
-        return largestMagnitude;
+    }
+
+    /** Returns the lowest energy that {@link #advanceRun} or {@link #validateRemaining} has decoded in this chunk. */
+    public int getLowestWattHours() {
+        return lowestWattHours;
+    }
+
+    /** The counterpart of {@link #getLowestWattHours}. */
+    public int getHighestWattHours() {
+        return highestWattHours;
     }
 
     public int getIntervalSeconds() {

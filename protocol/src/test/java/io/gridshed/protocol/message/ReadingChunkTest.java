@@ -1,5 +1,6 @@
 package io.gridshed.protocol.message;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,11 +53,10 @@ class ReadingChunkTest {
             Arrays.stream(run, 0, length).forEach(decoded::add);
         }
         assertThat(decoded).isEqualTo(Arrays.stream(wattHours, 0, count).boxed().toList());
-        assertThat(chunk.openCursor().validateRemaining())
-                .isEqualTo(decoded.stream()
-                        .mapToLong(value -> Math.abs((long) value))
-                        .max()
-                        .orElseThrow());
+        ReadingCursor validated = chunk.openCursor();
+validated.validateRemaining();
+assertThat(validated.getLowestWattHours()).isEqualTo(Collections.min(decoded));
+assertThat(validated.getHighestWattHours()).isEqualTo(Collections.max(decoded));
     }
 
     @Property(seed = "2", tries = 200)

@@ -72,7 +72,7 @@ public final class LogReadingSink implements ReadingSink {
     public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
         UploadQueue queue = priority == Priority.CURRENT ? currentQueue : backlogQueue;
         try {
-            return queue.submitBatch(batch, validator.findExceededLimits(batch));
+            return queue.submitBatch(batch, validator.findExceededRanges(batch));
         } catch (IllegalArgumentException | MalformedMessageException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -1,5 +1,8 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.protocol.message.UploadRejection;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.api.readings.proto.ReadingFileReply;
@@ -22,41 +25,52 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
     private final ReadingValidator validator;
     private final LogReadingSink sink;
     private final ReplicatedLog log;
+    private final ReadingsStateMachine readings;
 
-    ReadingFileService(ControlPlane control, ReadingValidator validator, LogReadingSink sink, ReplicatedLog log) {
+    ReadingFileService(ControlPlane control, ReadingValidator validator, LogReadingSink sink, ReplicatedLog log, ReadingsStateMachine readings) {
         this.control = control;
         this.validator = validator;
         this.sink = sink;
         this.log = log;
+        this.readings = readings;
     }
 
     @Override
     public void checkReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        answerCall(observer, () -> resolveRuns(request));
+        RpcResponses.sendResponse(observer, () -> compareRuns(request, resolveRuns(request)).getReply());
     }
 
     @Override
     public void storeReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        answerCall(observer, () -> {
-            ReadingBatch batch = resolveRuns(request);
+        RpcResponses.sendResponse(observer, () -> {
+            List<FileRun> runs = resolveRuns(request);
+            FileComparison comparison = compareRuns(request, runs);
             if (request.hasCorrection()) {
-
-                var correction = CorrectionEntry.newBuilder()
-                        .setRecord(request.getCorrection())
-                        .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
-                log.appendEntry(ReadingsStateMachine.createEntry()
-                                .setCorrection(correction)
-                                .build()
-                                .toByteArray())
-                        .join();
+                appendCorrection(request, runs);
             } else {
-                sink.submitWithoutDelay(batch).join();
+                comparison.getImportedBatches().forEach(batch -> sink.submitWithoutDelay(batch).join());
             }
+            return comparison.getReply();
         });
     }
 
-    /** Replaces device identifiers with indexes, and throws at the first reading that this region cannot store. */
-    private ReadingBatch resolveRuns(ReadingFileBatch request) {
+    private FileComparison compareRuns(ReadingFileBatch request, List<FileRun> runs) {
+        var comparison = new FileComparison(validator, request.hasCorrection());
+        comparison.compareRuns(runs, readings, log.readBarrier().join());
+        return comparison;
+    }
+
+    private void appendCorrection(ReadingFileBatch request, List<FileRun> runs) {
+        var batch = new ReadingBatch();
+        runs.forEach(run -> batch.addChunk(run.deviceIndex(), run.chunk()));
+        var correction = CorrectionEntry.newBuilder()
+                .setRecord(request.getCorrection())
+                .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
+        log.appendEntry(ReadingsStateMachine.createEntry().setCorrection(correction).build().toByteArray()).join();
+    }
+
+    /** Finds the device indexes, and throws at the first reading that this region cannot store. */
+    private List<FileRun> resolveRuns(ReadingFileBatch request) {
         control.startReadBarrier().join();
         if (!control.isClockValid()) {
             throw Status.UNAVAILABLE
@@ -64,43 +78,33 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                     .asRuntimeException();
         }
         DeviceRegistry registry = control.getState().getRegistry();
-        var batch = new ReadingBatch();
-        for (ReadingFileBatch.Run run : request.getRunsList()) {
-            byte[] encoded = run.getChunk().toByteArray();
-            ReadingChunk chunk = ReadingChunk.parseChunk(encoded, 0, encoded.length);
-            int deviceIndex = registry.findDeviceIndex(run.getDeviceId());
-            long intervalMillis = chunk.getIntervalSeconds() * 1000L;
-            for (int offset = 0; offset < chunk.getReadingCount(); offset++) {
-                long startMillis = chunk.getFirstIntervalStartMillis() + offset * intervalMillis;
-                String defect = deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwnedAt(deviceIndex, startMillis)
-                        ? "region %s did not own device_id=%s at %s; name the region that did"
-                                .formatted(request.getRegion(), run.getDeviceId(), Instant.ofEpochMilli(startMillis))
-                        : validator
-                                .findDefect(chunk.getIntervalSeconds(), startMillis, startMillis + intervalMillis)
-                                .orElse(null);
-                if (defect != null) {
-                    throw Status.INVALID_ARGUMENT
-                            .withDescription(
-                                    request.getFileName() + ", " + describeLine(run, chunk, offset) + ": " + defect)
-                            .asRuntimeException();
+        List<FileRun> runs = new ArrayList<>();
+        for (ReadingFileBatch.Run rows : request.getRunsList()) {
+            byte[] encoded = rows.getChunk().toByteArray();
+            int deviceIndex = registry.findDeviceIndex(rows.getDeviceId());
+            var run = new FileRun(request.getFileName(), rows, deviceIndex, ReadingChunk.parseChunk(encoded, 0, encoded.length));
+            for (int offset = 0; offset < run.chunk().getReadingCount(); offset++) {
+                long startMillis = run.getStartMillis(offset);
+                if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwnedAt(deviceIndex, startMillis)) {
+                    throw run.createError(offset, "region %s did not own device_id=%s at %s; name the region that did"
+                            .formatted(request.getRegion(), rows.getDeviceId(), Instant.ofEpochMilli(startMillis)));
                 }
+                checkInterval(run, offset);
             }
-            batch.addChunk(deviceIndex, encoded, 0, encoded.length);
+            runs.add(run);
         }
-        return batch;
+        return runs;
     }
 
-    /** The line is exact unless blank lines interrupt the run. */
-    private static String describeLine(ReadingFileBatch.Run run, ReadingChunk chunk, int offset) {
-        return run.getLastLine() - run.getFirstLine() + 1 == chunk.getReadingCount()
-                ? "line " + (run.getFirstLine() + offset)
-                : "lines " + run.getFirstLine() + " to " + run.getLastLine();
-    }
-
-    private static void answerCall(StreamObserver<ReadingFileReply> observer, Runnable action) {
-        RpcResponses.sendResponse(observer, () -> {
-            action.run();
-            return ReadingFileReply.getDefaultInstance();
-        });
+    /** Readings on which a published result depends outlive the retention period, and can still be corrected. */
+    private void checkInterval(FileRun run, int offset) {
+        int intervalSeconds = run.chunk().getIntervalSeconds();
+        long startMillis = run.getStartMillis(offset);
+        long endMillis = run.getStartMillis(offset + 1);
+        UploadRejection rejection = validator.findRejection(intervalSeconds, startMillis, endMillis);
+        if (rejection != UploadRejection.NONE
+                && !(rejection == UploadRejection.EXPIRED && readings.isPartitionPinned(startMillis))) {
+            throw run.createError(offset, validator.findDefect(intervalSeconds, startMillis, endMillis).orElseThrow());
+        }
     }
 }

@@ -1,5 +1,8 @@
 package io.gridshed.region.readings;
 
+import java.util.function.IntFunction;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.proto.EnergyRange;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.readings.ReadingBatch;
@@ -18,10 +21,10 @@ import java.util.function.LongSupplier;
  * The checks that need the clock or the device registry. They run before a reading enters the log, so that the state
  * machine depends on neither. Thread-safe.
  *
- * @param ratedWatts maps a device index to its rated power
+ * @param meterRanges maps a device index to its enrolled range
  */
 public record ReadingValidator(
-        ReadingGrid grid, ReadingSettings settings, IntUnaryOperator ratedWatts, LongSupplier regionTimeMillis) {
+        ReadingGrid grid, ReadingSettings settings, IntFunction<MeterRange> meterRanges, LongSupplier regionTimeMillis) {
     /** A reading may end this far in the future, which allows for every valid clock error. */
     private static final Duration FUTURE_TOLERANCE = Duration.ofMinutes(5);
 
@@ -61,11 +64,11 @@ public record ReadingValidator(
     }
 
     /**
-     * Decodes all of {@code batch}, since a malformed chunk in the log would stop every replica. Returns the energy
-     * limit of each device that exceeds its own.
+     * Decodes all of {@code batch}, since a malformed chunk in the log would stop every replica. Returns the
+     * plausible range of each device that has a value outside it.
      */
-    Map<Integer, Integer> findExceededLimits(ReadingBatch batch) {
-        Map<Integer, Integer> limits = new HashMap<>();
+    Map<Integer, EnergyRange> findExceededRanges(ReadingBatch batch) {
+        Map<Integer, EnergyRange> ranges = new HashMap<>();
         var cursor = new ReadingCursor();
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
             cursor.openChunk(bytes, offset, length);
@@ -74,19 +77,14 @@ public record ReadingValidator(
                     "A chunk of deviceIndex=%s is not on the grid of intervalSeconds=%s",
                     deviceIndex,
                     grid.getIntervalSeconds());
-            long largestMagnitude = cursor.validateRemaining();
-            int limit = computeLimitWattHours(deviceIndex);
-            if (largestMagnitude > limit) {
-                limits.put(deviceIndex, limit);
+            cursor.validateRemaining();
+            MeterRange range = meterRanges.apply(deviceIndex);
+            int minimum = range.getMinimumWattHours(grid.getIntervalSeconds());
+            int maximum = range.getMaximumWattHours(grid.getIntervalSeconds());
+            if (cursor.getLowestWattHours() < minimum || cursor.getHighestWattHours() > maximum) {
+                ranges.put(deviceIndex, EnergyRange.newBuilder().setMinimumWattHours(minimum).setMaximumWattHours(maximum).build());
             }
         });
-        return limits;
-    }
-
-    private int computeLimitWattHours(int deviceIndex) {
-        double watts = Math.max(
-                settings.maxRatedPowerFactor() * ratedWatts.applyAsInt(deviceIndex),
-                settings.alwaysPossibleKw() * 1000);
-        return (int) Math.ceil(watts * grid.getIntervalSeconds() / 3600);
+        return ranges;
     }
 }

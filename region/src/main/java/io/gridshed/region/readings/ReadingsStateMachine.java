@@ -1,5 +1,9 @@
 package io.gridshed.region.readings;
 
+import java.util.HashMap;
+import io.gridshed.core.format.StoredFormat;
+import io.gridshed.core.readings.proto.UploadEntry;
+import io.gridshed.core.readings.proto.EnergyRange;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
@@ -36,7 +40,8 @@ import java.util.Map;
 
 /** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
-    private static final int FORMAT_VERSION = 2;
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 3);
+    private static final int SNAPSHOT_VERSION = 2;
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";
     private static final String RESULTS_DIRECTORY = "results";
@@ -59,24 +64,20 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     }
 
     static ReadingsEntry.Builder createEntry() {
-        return ReadingsEntry.newBuilder().setFormatVersion(FORMAT_VERSION);
+        return ReadingsEntry.newBuilder().setFormatVersion(ENTRY_FORMAT.currentVersion());
     }
 
     @Override
     public byte[] applyEntry(long index, byte[] bytes) {
         ReadingsEntry entry = parseMessage(ReadingsEntry.parser(), bytes, "The readings log entry at index=" + index);
-        checkState(
-                entry.getFormatVersion() == FORMAT_VERSION,
-                "Readings log index=%s has unsupported formatVersion=%s",
-                index,
-                entry.getFormatVersion());
+        ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
         switch (entry.getCommandCase()) {
             case UPLOAD ->
                 storeBatch(new LoggedBatch(
                         index,
                         false,
                         Zstd.decompress(entry.getUpload().getCompressedChunks().toByteArray()),
-                        Map.copyOf(entry.getUpload().getLimitWattHoursMap())));
+                        getPlausibleRanges(entry.getUpload())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
             case EXPIRE_BEFORE_MILLIS -> {
                 store.deletePartitions(changes.expirePartitions(entry.getExpireBeforeMillis(), pins));
@@ -97,7 +98,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     @Override
     public Snapshot captureSnapshot() {
         var state = ReadingsSnapshot.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(SNAPSHOT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
                 .addAllCorrections(listCorrections())
                 .addAllOutboxBatches(outbox.listBatches());
@@ -114,13 +115,13 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
         var state = ReadingsSnapshot.parseFrom(Files.readAllBytes(directory.resolve(STATE_FILE)));
-        if (state.getFormatVersion() != FORMAT_VERSION || state.getIntervalSeconds() != grid.getIntervalSeconds()) {
+        if (state.getFormatVersion() != SNAPSHOT_VERSION || state.getIntervalSeconds() != grid.getIntervalSeconds()) {
             throw new IOException("Snapshot %s has formatVersion=%d and reading_interval_s=%d, expected %d and %d"
                     .formatted(
                             directory,
                             state.getFormatVersion(),
                             state.getIntervalSeconds(),
-                            FORMAT_VERSION,
+                            SNAPSHOT_VERSION,
                             grid.getIntervalSeconds()));
         }
         // Expiry becomes visible before the files go, and result versions only after their readings.
@@ -154,6 +155,12 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return changes.getLastChangeIndex(startMillis, endMillis);
     }
 
+    /** Returns whether a published result keeps the partition that contains {@code timeMillis}. */
+    boolean isPartitionPinned(long timeMillis) {
+        long partition = grid.getPartition(grid.getInterval(timeMillis));
+        return pins.isPinned(grid.getStartMillis(grid.getFirstInterval(partition)), grid.getStartMillis(grid.getFirstInterval(partition + 1)));
+    }
+
     public ReadingOutbox getOutbox() {
         return outbox;
     }
@@ -163,6 +170,12 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         synchronized (correctionsByRequestId) {
             return List.copyOf(correctionsByRequestId.values());
         }
+    }
+
+    private static Map<Integer, EnergyRange> getPlausibleRanges(UploadEntry upload) {
+        Map<Integer, EnergyRange> ranges = new HashMap<>(upload.getPlausibleRangesMap());
+        upload.getLimitWattHoursMap().forEach((deviceIndex, limit) -> ranges.put(deviceIndex, EnergyRange.newBuilder().setMinimumWattHours(-limit).setMaximumWattHours(limit).build()));
+        return Map.copyOf(ranges);
     }
 
     private void applyCorrection(long index, CorrectionEntry correction) {

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.api.config.RegionConfig;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
@@ -37,6 +38,7 @@ public final class RegionReadings implements AutoCloseable {
     private final ReadingsStateMachine stateMachine;
     private final ReplicatedLog log;
     private final UploadPipeline uploads;
+    private final MeterMonitor meters;
 
     /** One thread per region, so that an unreachable one delays no other. */
     private final ScheduledExecutorService forwardingThreads;
@@ -44,9 +46,12 @@ public final class RegionReadings implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("readings-timer").daemon().factory());
 
+    private final ScheduledExecutorService surveyThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("meter-survey").daemon().factory());
+
     private RegionReadings(
             NodeContext context,
-            ControlPlane control,
+            ControlPlane control, DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
             CompletableFuture<?> precondition)
@@ -62,6 +67,8 @@ public final class RegionReadings implements AutoCloseable {
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
         log = RaftLog.startLogAfter(precondition, options, stateMachine);
         var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
+        meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
+        context.metrics().gauge("gridshed.meters.disqualified", meters, MeterMonitor::countDisqualifiedDevices);
         uploads = UploadPipeline.startPipeline(
                 context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, timer);
         forwardingThreads = Executors.newScheduledThreadPool(
@@ -82,15 +89,16 @@ public final class RegionReadings implements AutoCloseable {
      */
     public static RegionReadings startReadings(
             NodeContext context,
-            ControlPlane control,
+            ControlPlane control, DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
             CompletableFuture<?> precondition) {
         try {
-            var readings = new RegionReadings(context, control, results, pins, precondition);
+            var readings = new RegionReadings(context, control, observations, results, pins, precondition);
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
             context.config().regions().forEach(region -> readings.startForwarder(context, region));
+            var _ = readings.surveyThread.scheduleWithFixedDelay(readings::surveyMeters, 0, MeterMonitor.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
             return readings;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -113,7 +121,8 @@ public final class RegionReadings implements AutoCloseable {
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
     public List<BindableService> createServices() {
         return List.of(
-                new ReadingFileService(control, uploads.validator(), uploads.localSink(), log),
+                new ReadingFileService(control, uploads.validator(), uploads.localSink(), log, stateMachine),
+meters,
                 new ForwardedReadingService(control, uploads.routingSink()),
                 new UploadRelayService(log, stateMachine.getOutbox()));
     }
@@ -122,6 +131,7 @@ public final class RegionReadings implements AutoCloseable {
     public void close() {
         forwardingThreads.shutdownNow();
         timer.shutdownNow();
+        surveyThread.close();
         log.close();
         store.close();
     }
@@ -142,6 +152,12 @@ public final class RegionReadings implements AutoCloseable {
                 uploads.localSink());
         var _ = forwardingThreads.scheduleWithFixedDelay(
                 forwarder::deliverOutbox, 0, FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void surveyMeters() {
+        if (log.awaitReady().isDone()) {
+            meters.surveyMetersIfDue(log.getStatus().appliedIndex());
+        }
     }
 
     /** A failed append needs no handling: the next period repeats it. */

@@ -21,7 +21,7 @@ record UploadPipeline(OwnerRoutingSink routingSink, ReadingValidator validator, 
         var validator = new ReadingValidator(
                 new ReadingGrid(context.config().readingIntervalS()),
                 ReadingSettings.fromConfig(context.config()),
-                registry::getRatedWatts,
+                registry::getMeterRange,
                 control::getRegionTimeMillis);
         var localSink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
         var _ = timer.scheduleWithFixedDelay(

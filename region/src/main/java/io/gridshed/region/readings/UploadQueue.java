@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.readings.proto.EnergyRange;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.readings.ReadingBatch;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class UploadQueue {
     private static final int IMMEDIATE_COMMIT_BYTES = 512 << 10;
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
-    private static final int MAX_BYTES_PER_LIMIT = 14;
+    private static final int MAX_BYTES_PER_RANGE = 22;
     private static final int COMPRESSION_LEVEL = 1;
 
     private final EntryAppender log;
@@ -36,9 +37,9 @@ final class UploadQueue {
     private boolean isCommitDue = true;
     private int inFlightCount;
 
-    private record Upload(ReadingBatch batch, Map<Integer, Integer> limitWattHours, CompletableFuture<Void> commit) {
+    private record Upload(ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges, CompletableFuture<Void> commit) {
         int getSizeBytes() {
-            return batch.getSizeBytes() + limitWattHours.size() * MAX_BYTES_PER_LIMIT;
+            return batch.getSizeBytes() + plausibleRanges.size() * MAX_BYTES_PER_RANGE;
         }
     }
 
@@ -50,8 +51,8 @@ final class UploadQueue {
     }
 
     /** Returns a future of the commit, which fails at once if the queue is full. */
-    CompletableFuture<Void> submitBatch(ReadingBatch batch, Map<Integer, Integer> limitWattHours) {
-        var upload = new Upload(batch, limitWattHours, new CompletableFuture<>());
+    CompletableFuture<Void> submitBatch(ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges) {
+        var upload = new Upload(batch, plausibleRanges, new CompletableFuture<>());
         synchronized (this) {
             if (pendingBytes + upload.getSizeBytes() > capacityBytes) {
                 return CompletableFuture.failedFuture(
@@ -93,7 +94,7 @@ final class UploadQueue {
         var entry = UploadEntry.newBuilder();
         for (Upload upload : uploads) {
             upload.batch().writeTo(packed);
-            entry.putAllLimitWattHours(upload.limitWattHours());
+            entry.putAllPlausibleRanges(upload.plausibleRanges());
         }
         entry.setCompressedChunks(UnsafeByteOperations.unsafeWrap(Zstd.compress(packed.array(), COMPRESSION_LEVEL)));
         var _ = log.appendEntry(ReadingsStateMachine.createEntry()

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.device.MeterRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -31,7 +32,7 @@ class BackpressureTest {
                 appends.add(new CompletableFuture<>());
                 return appends.getLast();
             },
-            new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 0, () -> TestBatches.toMillis(1000)),
+            new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), () -> TestBatches.toMillis(1000)),
             new TimeSource() {
                 @Override
                 public long getEpochMillis() {

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.device.MeterRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -287,7 +288,7 @@ class ReadingForwardingTest {
         private void startLog(ReadingsStateMachine stateMachine) {
             readings = stateMachine;
             log = new InMemoryLog(readings);
-            var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> 3000, this::getRegionTimeMillis);
+            var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), this::getRegionTimeMillis);
             var logSink = new LogReadingSink(
                     log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
             // No timer runs here, so each batch starts its own commit interval.

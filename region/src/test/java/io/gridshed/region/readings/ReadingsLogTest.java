@@ -1,5 +1,8 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.proto.UploadEntry;
+import com.github.luben.zstd.Zstd;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -55,9 +58,9 @@ class ReadingsLogTest {
     void startLog() throws IOException {
         readings = createStateMachine(GRID, results);
         log = new InMemoryLog(readings);
-        // Device n is rated at n * 10 kW.
+        // Device n may export n * 12 kW.
         var validator = new ReadingValidator(
-                GRID, ReadingSettings.DEFAULT, device -> device * 10_000, () -> toMillis(NOW_INTERVAL));
+                GRID, ReadingSettings.DEFAULT, device -> new MeterRange(device * -12_000, 24_000), () -> toMillis(NOW_INTERVAL));
         sink = new LogReadingSink(log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
     }
 
@@ -76,13 +79,22 @@ class ReadingsLogTest {
     }
 
     @Test
-    void flagsValuesAboveBothPowerLimits() {
-        // In 300 s, 24 kW is 2,000 Wh, and four times 30 kW is 10,000 Wh.
-        uploadChunk(0, createChunk(0, 2000, 2001, -2001));
-        long cut = uploadChunk(3, createChunk(0, 2001, 10_000, 10_001));
+    void flagsValuesOutsideTheEnrolledRangeAndSign() {
+        // In 300 s, 24 kW is 2,000 Wh, and the tolerance is 5 Wh.
+        uploadChunk(0, createChunk(0, 2005, 2006, -6));
+        long cut = uploadChunk(3, createChunk(0, -6, -3005, -3006));
 
-        assertThat(describeReadings(readings, cut, 0)).containsExactly("2000", "2001 impossible", "-2001 impossible");
-        assertThat(describeReadings(readings, cut, 3)).containsExactly("2001", "10000", "10001 impossible");
+        assertThat(describeReadings(readings, cut, 0)).containsExactly("2005", "2006 impossible", "-6 impossible");
+        assertThat(describeReadings(readings, cut, 3)).containsExactly("-6", "-3005", "-3006 impossible");
+    }
+
+    @Test
+    void replaysTheSymmetricLimitOfFormatVersion2() {
+        byte[] chunks = Zstd.compress(packBatch(createBatch(0, createChunk(0, -2000, 2001, -2001))));
+
+        long cut = appendEntry(ReadingsEntry.newBuilder().setFormatVersion(2).setUpload(UploadEntry.newBuilder().setCompressedChunks(ByteString.copyFrom(chunks)).putLimitWattHours(0, 2000)));
+
+        assertThat(describeReadings(readings, cut, 0)).containsExactly("-2000", "2001 impossible", "-2001 impossible");
     }
 
     @Test
@@ -118,8 +130,8 @@ class ReadingsLogTest {
 
         assertThat(sink.findRejection(createChunk(NOW_INTERVAL, 1))).isEqualTo(UploadRejection.NONE);
         assertThat(sink.findRejection(createChunk(NOW_INTERVAL + 1, 1))).isEqualTo(UploadRejection.FUTURE);
-        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 45 * 288, 1))).isEqualTo(UploadRejection.NONE);
-        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 45 * 288 - 1, 1)))
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 100 * 288, 1))).isEqualTo(UploadRejection.NONE);
+        assertThat(sink.findRejection(createChunk(NOW_INTERVAL - 100 * 288 - 1, 1)))
                 .isEqualTo(UploadRejection.EXPIRED);
         assertThat(sink.findRejection(offGridChunk)).isEqualTo(UploadRejection.OFF_GRID);
         assertThat(sink.submitBatch(createBatch(0, offGridChunk), Priority.CURRENT))

@@ -48,7 +48,7 @@ public final class LoadTrace {
         long firstSecond = Long.MAX_VALUE;
         long endSecond = Long.MIN_VALUE;
         try (var reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
-            var columns = new ReadingColumns(reader, null);
+            var columns = new ReadingColumns(reader, null, null);
             while (reader.nextRow()) {
                 if (columns.isMissing()) {
                     continue;

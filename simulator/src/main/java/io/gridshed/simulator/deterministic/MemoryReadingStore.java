@@ -36,7 +36,7 @@ final class MemoryReadingStore implements ReadingStore {
     @Override
     public void addBatch(LoggedBatch batch) {
         checkState(
-                !batch.isCorrection() && batch.limitWattHours().isEmpty(),
+                !batch.isCorrection() && batch.plausibleRanges().isEmpty(),
                 "The batch at logIndex=%s is not a plausible upload",
                 batch.logIndex());
         batches.add(batch);

@@ -54,7 +54,7 @@ final class ReadingsDriver {
                 new ReadingsStateMachine(grid, new MemoryReadingStore(observer), new NoResults(), (_, _) -> false);
         log = group.startReplica(process, stateMachine);
         var validator = new ReadingValidator(
-                grid, ReadingSettings.DEFAULT, registry::getRatedWatts, control::getRegionTimeMillis);
+                grid, ReadingSettings.DEFAULT, registry::getMeterRange, control::getRegionTimeMillis);
         var localSink = new LogReadingSink(log::appendEntry, validator, process.getHost(), new SimpleMeterRegistry());
         sink = new OwnerRoutingSink(
                 localSink,

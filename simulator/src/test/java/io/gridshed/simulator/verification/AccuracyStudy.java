@@ -175,7 +175,7 @@ record AccuracyStudy(LoadModel loadModel, int deviceCount, int eventSeconds, int
         return Math.ceilDiv(eventSeconds, intervalSeconds);
     }
 
-    private static Action.Curtailment createAction(DeviceType type) {
+    static Action.Curtailment createAction(DeviceType type) {
         return switch (type) {
             case THERMOSTAT -> new Action.SetpointOffset(20);
             case WATER_HEATER -> new Action.WaterHeaterShed();

@@ -1,12 +1,13 @@
 package io.gridshed.region.readings.store;
 
+import io.gridshed.core.readings.proto.EnergyRange;
 import java.util.Map;
 
 /**
  * The readings of one log entry.
  *
  * @param packedChunks chunks on the interval grid, packed as by {@code ReadingBatch}
- * @param limitWattHours by device index: the magnitude above which a value is physically impossible
+ * @param plausibleRanges by device index: the range outside which a value is impossible
  */
 public record LoggedBatch(
-        long logIndex, boolean isCorrection, byte[] packedChunks, Map<Integer, Integer> limitWattHours) {}
+        long logIndex, boolean isCorrection, byte[] packedChunks, Map<Integer, EnergyRange> plausibleRanges) {}

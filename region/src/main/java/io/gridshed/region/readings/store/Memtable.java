@@ -1,5 +1,6 @@
 package io.gridshed.region.readings.store;
 
+import io.gridshed.core.readings.proto.EnergyRange;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingBatch;
@@ -45,7 +46,7 @@ final class Memtable implements AutoCloseable {
 
     /** A {@link LoggedBatch} whose chunks are in the arena. */
     private record StoredBatch(
-            long logIndex, boolean isCorrection, MemorySegment packedChunks, Map<Integer, Integer> limitWattHours) {}
+            long logIndex, boolean isCorrection, MemorySegment packedChunks, Map<Integer, EnergyRange> plausibleRanges) {}
 
     Memtable(ReadingGrid grid) {
         this.grid = grid;
@@ -73,7 +74,7 @@ final class Memtable implements AutoCloseable {
                     batch.logIndex(),
                     batch.isCorrection(),
                     arena.allocateFrom(ValueLayout.JAVA_BYTE, batch.packedChunks()),
-                    batch.limitWattHours()));
+                    batch.plausibleRanges()));
             long linkBytes = (long) (chunks.size() - previousFieldCount) * Integer.BYTES;
             sizeBytes += batch.packedChunks().length + linkBytes + BATCH_OVERHEAD_BYTES;
         } finally {
@@ -148,10 +149,10 @@ final class Memtable implements AutoCloseable {
         if (interval + cursor.getReadingCount() <= firstInterval) {
             return;
         }
-        Integer limitWattHours =
-                batch.limitWattHours().isEmpty() ? null : batch.limitWattHours().get(run.deviceIndex);
-        // Each reading of a device that has exceeded its limit is a run, so that it has its own kind.
-        int maxRunLength = limitWattHours == null ? ReadingRun.MAX_READING_COUNT : 1;
+        EnergyRange range =
+                batch.plausibleRanges().isEmpty() ? null : batch.plausibleRanges().get(run.deviceIndex);
+        // Each reading of a device that has left its range is a run, so that it has its own kind.
+        int maxRunLength = range == null ? ReadingRun.MAX_READING_COUNT : 1;
         int usualKind = batch.isCorrection() ? ReadingRun.KIND_CORRECTION : ReadingRun.KIND_PLAUSIBLE;
         run.logIndex = batch.logIndex();
         long scannedEndInterval = Math.min(endInterval, interval + cursor.getReadingCount());
@@ -160,7 +161,7 @@ final class Memtable implements AutoCloseable {
             run.firstInterval = interval;
             run.readingCount = cursor.advanceRun(
                     run.energyWattHours, (int) Math.min(maxRunLength, partitionEndInterval - interval));
-            boolean isImpossible = limitWattHours != null && Math.abs((long) run.energyWattHours[0]) > limitWattHours;
+            boolean isImpossible = range != null && (run.energyWattHours[0] < range.getMinimumWattHours() || run.energyWattHours[0] > range.getMaximumWattHours());
             run.kind = isImpossible ? ReadingRun.KIND_IMPOSSIBLE : usualKind;
             run.curtailedSeconds = cursor.getCurtailedSeconds();
             run.appliedEpoch = cursor.getEpoch();

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings.store;
 
+import io.gridshed.core.readings.proto.EnergyRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -164,7 +165,7 @@ class SegmentStoreTest {
     private static LoggedBatch createRandomBatch(long logIndex, Random random, List<Write> writes) {
         boolean isCorrection = random.nextInt(15) == 0;
         var batch = new ReadingBatch();
-        Map<Integer, Integer> limits = new HashMap<>();
+        Map<Integer, EnergyRange> limits = new HashMap<>();
         for (int chunkCount = 1 + random.nextInt(3); chunkCount > 0; chunkCount--) {
             int device = DEVICES[random.nextInt(DEVICES.length)];
             int firstInterval = random.nextInt(INTERVAL_COUNT);
@@ -180,7 +181,7 @@ class SegmentStoreTest {
             byte[] encoded = chunk.build().getEncoded();
             batch.addChunk(device, encoded, 0, encoded.length);
             if (!isCorrection) {
-                limits.put(device, LIMIT_WATT_HOURS);
+                limits.put(device, EnergyRange.newBuilder().setMinimumWattHours(-LIMIT_WATT_HOURS).setMaximumWattHours(LIMIT_WATT_HOURS).build());
             }
         }
         return new LoggedBatch(logIndex, isCorrection, packBatch(batch), limits);

@@ -1,0 +1,18 @@
+package io.gridshed.cli.common;
+
+import picocli.CommandLine.Option;
+import io.gridshed.api.csv.DateFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The option {@code --date-format}, as a picocli mixin. */
+public final class DateFormatOption {
+    @Option(
+            names = "--date-format",
+            paramLabel = "FORMAT",
+            description = "MM/DD/YYYY or DD/MM/YYYY: the order of the file's dates, if they end with the year.")
+    private @Nullable String pattern;
+
+    public @Nullable DateFormat getDateFormat() {
+        return pattern == null ? null : DateFormat.parseFormat(pattern);
+    }
+}

@@ -1,0 +1,30 @@
+package io.gridshed.cli.device;
+
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+import io.gridshed.cli.operator.TextTable;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.readings.FaultyMeter;
+import org.jspecify.annotations.Nullable;
+
+/** {@code gridshed device faulty-meters}. */
+@Command(name = "faulty-meters", description = "List the devices whose readings or power show a meter fault.")
+final class FaultyMetersCommand extends ListCommand<FaultyMeter> {
+    @Option(names = "--owner-region", paramLabel = "REGION", description = "List only the devices of this region.")
+    private @Nullable String region;
+
+    FaultyMetersCommand() {
+        super(FaultyMeter.PATH, FaultyMeter.class, "DEVICE", "REGION", "DIAGNOSIS", "DISQUALIFIED");
+    }
+
+    @Override
+    protected ApiRequest addFilters(ApiRequest request) {
+        return request.withQuery("region", region);
+    }
+
+    @Override
+    protected void addRow(TextTable table, FaultyMeter meter) {
+        table.addRow(meter.deviceId(), meter.region(), meter.diagnosis(), meter.isDisqualified());
+    }
+}

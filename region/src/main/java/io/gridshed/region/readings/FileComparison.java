@@ -1,0 +1,207 @@
+package io.gridshed.region.readings;
+
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.EnergySplit;
+import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.api.readings.ReadingFileReport;
+import io.gridshed.api.readings.proto.ReadingFileReply;
+
+/**
+ * Compares the rows of one batch of a readings file with the stored readings and with each other, in file order. It
+ * counts the rows by their effect, and collects the readings that an import must store. Not thread-safe.
+ */
+final class FileComparison {
+    /** The store reads this many consecutive devices at the cost of one. */
+    private static final int DEVICES_PER_READ = 256;
+
+    private final ReadingValidator validator;
+    private final ReadingGrid grid;
+    private final boolean isCorrection;
+    private final ReadingFileReply.Builder reply = ReadingFileReply.newBuilder();
+    private final List<ReadingBatch> batches = new ArrayList<>();
+    private final ReadingChunk.Builder chunk;
+
+    private record ReadKey(int deviceGroup, long partition) {}
+
+    /** One row, which covers {@code run.getReadingsPerRow()} intervals from {@code blockOffset}. */
+    private record Row(FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, long wattHours) {
+        int getStoredFlags(int part) {
+            return stored.getFlags(run.deviceIndex(), blockOffset + part);
+        }
+    }
+
+    FileComparison(ReadingValidator validator, boolean isCorrection) {
+        this.validator = validator;
+        this.isCorrection = isCorrection;
+        grid = validator.grid();
+        chunk = new ReadingChunk.Builder(grid.getIntervalSeconds());
+    }
+
+    /** Throws if a row lies in a deleted period, or if a correction is impossible. */
+    void compareRuns(List<FileRun> runs, ReadingSource source, long readingsIndex) {
+        var groups = runs.stream().collect(Collectors.groupingBy(this::toReadKey, LinkedHashMap::new, Collectors.toList()));
+        for (List<FileRun> group : groups.values()) {
+            ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
+            group.forEach(run -> compareRun(run, stored));
+        }
+    }
+
+    ReadingFileReply getReply() {
+        return reply.build();
+    }
+
+    /** Returns the readings that count, and those that conflict, which are stored as evidence. */
+    List<ReadingBatch> getImportedBatches() {
+        return batches;
+    }
+
+    private ReadKey toReadKey(FileRun run) {
+        return new ReadKey(run.deviceIndex() / DEVICES_PER_READ, grid.getPartition(grid.getInterval(run.getStartMillis(0))));
+    }
+
+    private static ReadingBlock readStoredBlock(List<FileRun> group, ReadingSource source, long readingsIndex) {
+        IntSummaryStatistics devices = group.stream().mapToInt(FileRun::deviceIndex).summaryStatistics();
+        FileRun earliest = Collections.min(group, Comparator.comparingLong(run -> run.getStartMillis(0)));
+        long endMillis = group.stream().mapToLong(run -> run.chunk().getEndMillis()).max().orElseThrow();
+        try {
+            return source.readBlock(new ReadingQuery(
+                    readingsIndex, devices.getMin(), devices.getMax() + 1, earliest.getStartMillis(0), endMillis));
+        } catch (ReadingsExpiredException e) {
+            throw earliest.createError(0, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void compareRun(FileRun run, ReadingBlock stored) {
+        int firstOffset = (int) grid.getInterval(run.getStartMillis(0) - stored.getQuery().startMillis());
+        MeterRange range = validator.meterRanges().apply(run.deviceIndex());
+        ReadingCursor cursor = run.chunk().openCursor();
+        for (int offset = 0; offset < run.chunk().getReadingCount(); offset += run.getReadingsPerRow()) {
+            long wattHours = 0;
+            for (int part = 0; part < run.getReadingsPerRow() && cursor.advanceReading(); part++) {
+                wattHours += cursor.getEnergyWattHours();
+            }
+            var row = new Row(run, offset, stored, firstOffset + offset, wattHours);
+            if (!isPlausible(range, wattHours, run.getReadingsPerRow())) {
+                rejectImpossibleRow(row, range);
+            } else if (isCorrection) {
+                reply.setCountedCount(reply.getCountedCount() + 1);
+            } else {
+                compareRow(row, range);
+            }
+        }
+        finishChunk(run.deviceIndex());
+    }
+
+    private void rejectImpossibleRow(Row row, MeterRange range) {
+        reply.setImpossibleCount(reply.getImpossibleCount() + 1);
+        if (!hasRoomForProblem()) {
+            return;
+        }
+        String problem = "%d Wh in %d s is impossible for device_id=%s, which has meter_min_kw=%s and meter_max_kw=%s"
+                .formatted(
+                        row.wattHours(),
+                        row.run().getReadingsPerRow() * grid.getIntervalSeconds(),
+                        row.run().rows().getDeviceId(),
+                        range.minimumWatts() / 1e3,
+                        range.maximumWatts() / 1e3);
+        if (isCorrection) {
+            throw row.run().createError(row.readingOffset(), problem);
+        }
+        reply.addProblems(row.run().describeProblem(row.readingOffset(), problem));
+    }
+
+    /** A row whose intervals are partly stored gives the missing ones what remains of its energy. */
+    private void compareRow(Row row, MeterRange range) {
+        long storedWattHours = 0;
+        int missingCount = 0;
+        boolean isStoredImpossible = false;
+        for (int part = 0; part < row.run().getReadingsPerRow(); part++) {
+            if (row.getStoredFlags(part) == 0) {
+                missingCount++;
+            } else {
+                storedWattHours += row.stored().getEnergyWattHours(row.run().deviceIndex(), row.blockOffset() + part);
+                isStoredImpossible |= !ReadingFlags.isUsable(row.getStoredFlags(part));
+            }
+        }
+        long remainingWattHours = row.wattHours() - storedWattHours;
+        boolean isConsistent =
+                missingCount == 0 ? remainingWattHours == 0 : isPlausible(range, remainingWattHours, missingCount);
+        if (isStoredImpossible || !isConsistent) {
+            recordConflict(row, storedWattHours, isStoredImpossible);
+        } else if (missingCount == 0) {
+            reply.setRepeatedCount(reply.getRepeatedCount() + 1);
+        } else {
+            fillMissingIntervals(row, remainingWattHours, missingCount);
+        }
+    }
+
+    private void fillMissingIntervals(Row row, long wattHours, int missingCount) {
+        reply.setCountedCount(reply.getCountedCount() + 1);
+        int filledCount = 0;
+        for (int part = 0; filledCount < missingCount; part++) {
+            if (row.getStoredFlags(part) == 0) {
+                addReading(row, part, EnergySplit.getPartWattHours(wattHours, filledCount++, missingCount));
+            }
+        }
+    }
+
+    private void recordConflict(Row row, long storedWattHours, boolean isStoredImpossible) {
+        reply.setConflictCount(reply.getConflictCount() + 1);
+        if (hasRoomForProblem()) {
+            String problem = "%d Wh for device_id=%s conflicts with the %d Wh%s of an earlier upload, file or row"
+                    .formatted(row.wattHours(), row.run().rows().getDeviceId(), storedWattHours, isStoredImpossible ? ", flagged impossible," : "");
+            reply.addProblems(row.run().describeProblem(row.readingOffset(), problem));
+        }
+        int partCount = row.run().getReadingsPerRow();
+        for (int part = 0; part < partCount; part++) {
+            if (row.getStoredFlags(part) != 0) {
+                addReading(row, part, EnergySplit.getPartWattHours(row.wattHours(), part, partCount));
+            }
+        }
+    }
+
+    private boolean hasRoomForProblem() {
+        return reply.getProblemsCount() < ReadingFileReport.MAX_PROBLEM_COUNT;
+    }
+
+    private boolean isPlausible(MeterRange range, long wattHours, int partCount) {
+        return range.isPlausibleEnergy(Math.floorDiv(wattHours, partCount), grid.getIntervalSeconds())
+                && range.isPlausibleEnergy(Math.ceilDiv(wattHours, partCount), grid.getIntervalSeconds());
+    }
+
+    /** Also adds the reading to the block, so that the later rows of the batch are compared with it. */
+    private void addReading(Row row, int part, long wattHours) {
+        int deviceIndex = row.run().deviceIndex();
+        row.stored().addReading(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, /* isImpossible= */ false);
+        long startMillis = row.run().getStartMillis(row.readingOffset() + part);
+        if (!chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0)) {
+            finishChunk(deviceIndex);
+            chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0);
+        }
+    }
+
+    private void finishChunk(int deviceIndex) {
+        if (chunk.getReadingCount() > 0) {
+            ReadingChunk finished = chunk.build();
+            if (batches.isEmpty() || !batches.getLast().hasRoomFor(finished.getEncoded().length)) {
+                batches.add(new ReadingBatch());
+            }
+            batches.getLast().addChunk(deviceIndex, finished);
+        }
+    }
+}
