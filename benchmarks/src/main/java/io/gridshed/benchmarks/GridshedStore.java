@@ -1,6 +1,5 @@
 package io.gridshed.benchmarks;
 
-import io.gridshed.core.device.MeterRange;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.api.cluster.ClusterInitializer;
@@ -10,6 +9,7 @@ import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;

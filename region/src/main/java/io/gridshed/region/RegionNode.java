@@ -48,8 +48,8 @@ public final class RegionNode {
             var controlReady = control.getLog()
                     .awaitReady()
                     .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
-            RegionReadings readings =
-                    RegionReadings.startReadings(context, control, observations, resultStore, resultStore, controlReady);
+            RegionReadings readings = RegionReadings.startReadings(
+                    context, control, observations, resultStore, resultStore, controlReady);
             closer.register(readings::close);
             RegionResults results = RegionResults.startResults(
                     context, control, readings.getSource(), readings.getResultsLog(), resultStore);

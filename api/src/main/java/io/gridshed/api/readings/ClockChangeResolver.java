@@ -1,14 +1,13 @@
 package io.gridshed.api.readings;
 
-import java.util.Optional;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.time.zone.ZoneRules;
-import java.time.ZoneId;
 import java.time.Duration;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides which occurrence of a repeated local time a row means: the one that continues the previous rows of its

@@ -1,14 +1,15 @@
 package io.gridshed.api.readings;
 
-import java.util.List;
-import java.time.temporal.ChronoField;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
-import java.time.Instant;
-import io.gridshed.protocol.message.Limits;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.csv.CsvReader;
 import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
+import io.gridshed.protocol.message.Limits;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

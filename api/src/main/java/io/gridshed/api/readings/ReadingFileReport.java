@@ -1,8 +1,8 @@
 package io.gridshed.api.readings;
 
-import java.util.List;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.UploadReport;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,12 @@ public record ReadingFileReport(
         @Nullable Outcome outcome,
         @Nullable String detail,
         long readingCount,
-        long storedCount, long countedCount, long repeatedCount, long conflictCount, long impossibleCount, List<String> problems,
+        long storedCount,
+        long countedCount,
+        long repeatedCount,
+        long conflictCount,
+        long impossibleCount,
+        List<String> problems,
         Map<String, Long> readingCountByRegion)
         implements UploadReport {
     public static final int MAX_PROBLEM_COUNT = 20;

@@ -23,7 +23,11 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
      * @param isDryRun whether to check the file and change nothing
      */
     public record Upload(
-            Path file, @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat, @Nullable String region, boolean isDryRun) {}
+            Path file,
+            @Nullable ZoneId timeZone,
+            @Nullable DateFormat dateFormat,
+            @Nullable String region,
+            boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
         return sendFile(
@@ -44,7 +48,7 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
         ApiRequest request = target.withQuery("file_name", upload.file().getFileName())
                 .withQuery("time_zone", upload.timeZone())
                 .withQuery("date_format", upload.dateFormat())
-.withQuery("region", upload.region())
+                .withQuery("region", upload.region())
                 .withQuery("dry_run", upload.isDryRun())
                 .withFile(Route.CSV, upload.file());
         return client.sendUpload(request, ReadingFileReport.class, progressListener);

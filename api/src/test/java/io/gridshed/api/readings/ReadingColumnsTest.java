@@ -1,22 +1,23 @@
 package io.gridshed.api.readings;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.function.Function;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.ZoneId;
-import java.time.Instant;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.csv.CsvReader;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadingColumnsTest {
     private static final String HEADER = "device_id,interval_start,interval_seconds,energy_wh\n";
@@ -34,14 +35,20 @@ class ReadingColumnsTest {
         for (Instant start : starts) {
             boolean isMissing = start.equals(Instant.parse("2026-11-01T06:00:00Z"));
             for (String deviceId : List.of("a", "b")) {
-                file.append("%s,%s,%d,%s\n".formatted(deviceId, start.atZone(CHICAGO).toLocalDateTime(), intervalSeconds, isMissing ? "" : "1"));
+                file.append("%s,%s,%d,%s\n"
+                        .formatted(
+                                deviceId,
+                                start.atZone(CHICAGO).toLocalDateTime(),
+                                intervalSeconds,
+                                isMissing ? "" : "1"));
                 if (!isMissing) {
                     expected.add(start.toEpochMilli());
                 }
             }
         }
 
-        assertThat(readRows(file.toString(), null, ReadingColumns::getStartMillis)).isEqualTo(expected);
+        assertThat(readRows(file.toString(), null, ReadingColumns::getStartMillis))
+                .isEqualTo(expected);
     }
 
     @Test
@@ -82,14 +89,17 @@ class ReadingColumnsTest {
 
     @Test
     void refusesAThousandsGroupAndAFileWithoutEnergy() {
-        assertThatThrownBy(() -> readRows(HEADER.replace(',', ';') + "a;2027-01-06 17:00;60;1.234", null, ReadingColumns::getWattHours))
+        assertThatThrownBy(() -> readRows(
+                        HEADER.replace(',', ';') + "a;2027-01-06 17:00;60;1.234", null, ReadingColumns::getWattHours))
                 .hasMessageContainingAll("line 2", "energy_wh='1.234' is ambiguous");
         assertThatThrownBy(() -> readRows(HEADER.replace("_wh", ""), null, ReadingColumns::getWattHours))
                 .hasMessageContainingAll("line 1", "energy_wh or energy_kwh");
     }
 
-    private static <T> List<T> readRows(String file, @Nullable DateFormat dateFormat, Function<ReadingColumns, T> getValue) throws IOException {
-        try (var reader = CsvReader.openReader(new ByteArrayInputStream(file.getBytes(UTF_8)), "file.csv", ReadingColumns.NAMES)) {
+    private static <T> List<T> readRows(
+            String file, @Nullable DateFormat dateFormat, Function<ReadingColumns, T> getValue) throws IOException {
+        try (var reader = CsvReader.openReader(
+                new ByteArrayInputStream(file.getBytes(UTF_8)), "file.csv", ReadingColumns.NAMES)) {
             var columns = new ReadingColumns(reader, CHICAGO, dateFormat);
             List<T> values = new ArrayList<>();
             while (reader.nextRow()) {

@@ -1,12 +1,12 @@
 package io.gridshed.center.readings;
 
-import io.gridshed.api.csv.DateFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import io.gridshed.api.auth.Permission;
 import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Request;
@@ -62,7 +62,7 @@ public final class CenterReadings {
                 defineRoute(ReadingsClient.CORRECTION_PATH, "Replace readings with those of a CSV file")
                         .addQueryParameter("reason", "Why the readings change. Required.")
                         .respondWith(reports, (request, output) -> acceptFile(request, getReason(request), output)),
-new FaultyMeterRoutes(context).createRoute());
+                new FaultyMeterRoutes(context).createRoute());
     }
 
     private static Route.Builder defineRoute(String path, String summary) {
@@ -130,7 +130,9 @@ new FaultyMeterRoutes(context).createRoute());
                 request.findQueryParameter("time_zone")
                         .map(CenterReadings::parseTimeZone)
                         .orElse(null),
-                request.findQueryParameter("date_format").map(DateFormat::parseFormat).orElse(null),
+                request.findQueryParameter("date_format")
+                        .map(DateFormat::parseFormat)
+                        .orElse(null),
                 isCorrection,
                 deviceId -> {
                     int index = directory.findDeviceIndex(deviceId);

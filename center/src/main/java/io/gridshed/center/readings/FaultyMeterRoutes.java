@@ -1,19 +1,19 @@
 package io.gridshed.center.readings;
 
-import java.util.Optional;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.readings.FaultyMeter;
+import io.gridshed.api.readings.proto.FaultyMeterList;
+import io.gridshed.api.readings.proto.FaultyMeterRequest;
+import io.gridshed.api.readings.proto.MeterServiceGrpc;
+import io.gridshed.core.readings.MeterDiagnosis;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.core.readings.MeterDiagnosis;
-import io.gridshed.api.readings.FaultyMeter;
-import io.gridshed.api.readings.proto.MeterServiceGrpc;
-import io.gridshed.api.readings.proto.FaultyMeterRequest;
-import io.gridshed.api.readings.proto.FaultyMeterList;
+import java.util.Optional;
 
 /** Lists the faulty meters of one region after another. */
 final class FaultyMeterRoutes {
@@ -33,15 +33,24 @@ final class FaultyMeterRoutes {
 
     Route createRoute() {
         return Route.defineRoute("GET", FaultyMeter.PATH, Role.VIEWER, "List the devices whose meters appear faulty")
-.addQueryParameter("region", "Only this region. Without it, every region must be reachable.")
-.respondWithPage(FaultyMeter.class, request -> listMeters(request.getPageRequest(), request.findQueryParameter("region").map(region -> context.config().getRegion(region).name())));
+                .addQueryParameter("region", "Only this region. Without it, every region must be reachable.")
+                .respondWithPage(
+                        FaultyMeter.class,
+                        request -> listMeters(
+                                request.getPageRequest(),
+                                request.findQueryParameter("region")
+                                        .map(region -> context.config()
+                                                .getRegion(region)
+                                                .name())));
     }
 
     private Page<FaultyMeter> listMeters(PageRequest page, Optional<String> onlyRegion) {
         List<String> regions = context.config().getRegionNames();
         List<ListedMeter> meters = new ArrayList<>();
         long firstCursor = Math.min(page.getNumericCursor(-1), regions.size() * CURSORS_PER_REGION) + 1;
-        for (int index = (int) (firstCursor / CURSORS_PER_REGION); index < regions.size() && meters.size() <= page.limit(); index++) {
+        for (int index = (int) (firstCursor / CURSORS_PER_REGION);
+                index < regions.size() && meters.size() <= page.limit();
+                index++) {
             String region = regions.get(index);
             if (onlyRegion.orElse(region).equals(region)) {
                 long regionCursor = index * CURSORS_PER_REGION;
@@ -49,18 +58,29 @@ final class FaultyMeterRoutes {
                 for (FaultyMeterList.Meter meter : fetchMeters(region, firstDeviceIndex, page.limit() + 1)) {
                     meters.add(new ListedMeter(
                             regionCursor + meter.getDeviceIndex(),
-                            new FaultyMeter(meter.getDeviceId(), region, MeterDiagnosis.ALL.get(meter.getDiagnosis()), meter.getIsDisqualified())));
+                            new FaultyMeter(
+                                    meter.getDeviceId(),
+                                    region,
+                                    MeterDiagnosis.ALL.get(meter.getDiagnosis()),
+                                    meter.getIsDisqualified())));
                 }
             }
         }
-        return Page.collectPage(meters.stream(), page.limit(), meter -> Long.toString(meter.cursor()), ListedMeter::meter);
+        return Page.collectPage(
+                meters.stream(), page.limit(), meter -> Long.toString(meter.cursor()), ListedMeter::meter);
     }
 
     private List<FaultyMeterList.Meter> fetchMeters(String region, int firstDeviceIndex, int limit) {
-        var request = FaultyMeterRequest.newBuilder().setFirstDeviceIndex(firstDeviceIndex).setLimit(limit).build();
+        var request = FaultyMeterRequest.newBuilder()
+                .setFirstDeviceIndex(firstDeviceIndex)
+                .setLimit(limit)
+                .build();
         return context.channels()
                 .getSiteClient(region)
-                .callSite(CALL_TIMEOUT, HEDGE_DELAY, channel -> MeterServiceGrpc.newBlockingStub(channel).listFaultyMeters(request))
+                .callSite(
+                        CALL_TIMEOUT,
+                        HEDGE_DELAY,
+                        channel -> MeterServiceGrpc.newBlockingStub(channel).listFaultyMeters(request))
                 .getMetersList();
     }
 }

@@ -1,12 +1,11 @@
 package io.gridshed.center.readings;
 
-import java.util.List;
-import com.google.common.collect.Iterables;
-import io.gridshed.api.readings.proto.ReadingFileReply;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.api.readings.proto.ReadingFileReply;
 import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc;
 import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc.RegionReadingsServiceBlockingStub;
 import io.gridshed.api.rpc.SiteCaller;
@@ -17,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -87,7 +87,18 @@ final class ReadingFileDelivery {
         long readingCount = readingCountByRegion.values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        new ReadingFileReport(outcome, detail, readingCount, storedCount, totals.getCountedCount(), totals.getRepeatedCount(), totals.getConflictCount(), totals.getImpossibleCount(), List.copyOf(totals.getProblemsList()), readingCountByRegion).writeLine(reportOutput);
+        new ReadingFileReport(
+                        outcome,
+                        detail,
+                        readingCount,
+                        storedCount,
+                        totals.getCountedCount(),
+                        totals.getRepeatedCount(),
+                        totals.getConflictCount(),
+                        totals.getImpossibleCount(),
+                        List.copyOf(totals.getProblemsList()),
+                        readingCountByRegion)
+                .writeLine(reportOutput);
     }
 
     private @Nullable ReadingFileBatch readBatch() throws IOException {
@@ -97,7 +108,8 @@ final class ReadingFileDelivery {
     }
 
     private void callRegion(
-            ReadingFileBatch batch, BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, ReadingFileReply> method) {
+            ReadingFileBatch batch,
+            BiFunction<RegionReadingsServiceBlockingStub, ReadingFileBatch, ReadingFileReply> method) {
         ReadingFileReply reply = regionClients
                 .apply(batch.getRegion())
                 .callSite(
@@ -108,6 +120,7 @@ final class ReadingFileDelivery {
                 .setRepeatedCount(totals.getRepeatedCount() + reply.getRepeatedCount())
                 .setConflictCount(totals.getConflictCount() + reply.getConflictCount())
                 .setImpossibleCount(totals.getImpossibleCount() + reply.getImpossibleCount())
-                .addAllProblems(Iterables.limit(reply.getProblemsList(), ReadingFileReport.MAX_PROBLEM_COUNT - totals.getProblemsCount()));
+                .addAllProblems(Iterables.limit(
+                        reply.getProblemsList(), ReadingFileReport.MAX_PROBLEM_COUNT - totals.getProblemsCount()));
     }
 }

@@ -1,12 +1,13 @@
 package io.gridshed.center.readings;
 
 import static com.google.common.base.Verify.verify;
-import io.gridshed.core.readings.EnergySplit;
-import io.gridshed.api.csv.DateFormat;
+
 import com.google.protobuf.ByteString;
 import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.core.readings.EnergySplit;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -48,7 +49,8 @@ final class ReadingFileParser {
     /** @param regionFinder maps a device identifier to the region that receives its rows, if it is enrolled */
     record Options(
             ReadingGrid grid,
-            @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat,
+            @Nullable ZoneId timeZone,
+            @Nullable DateFormat dateFormat,
             boolean isCorrection,
             Function<String, Optional<String>> regionFinder) {}
 
@@ -107,7 +109,10 @@ final class ReadingFileParser {
                 checkCorrection(new ReadingKey(deviceId, startMillis));
             }
             int partWattHours = (int) EnergySplit.getPartWattHours(wattHours, offset, readingCount);
-            verify(chunk.tryAdd(startMillis, partWattHours, 0, 0, 0), "line=%s does not fit its chunk", reader.getLineNumber());
+            verify(
+                    chunk.tryAdd(startMillis, partWattHours, 0, 0, 0),
+                    "line=%s does not fit its chunk",
+                    reader.getLineNumber());
         }
         runRowCount++;
         runEndInterval = firstInterval + readingCount;
@@ -171,6 +176,6 @@ final class ReadingFileParser {
                 .setReadingCount(partial.batch.getReadingCount() + runRowCount)
                 .addRuns(run.setChunk(ByteString.copyFrom(encoded)).build());
         readingCountByRegion.merge(runRegion, (long) runRowCount, Long::sum);
-runRowCount = 0;
+        runRowCount = 0;
     }
 }

@@ -1,10 +1,9 @@
 package io.gridshed.cli.baseline;
 
-import picocli.CommandLine.Mixin;
-import io.gridshed.cli.common.DateFormatOption;
 import static io.gridshed.api.operator.Checks.checkInput;
 
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.common.DateFormatOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.results.ResultText;
 import io.gridshed.cli.results.RowWriter;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the cluster's verifier on a readings file. */

@@ -1,8 +1,7 @@
 package io.gridshed.cli.baseline;
 
-import org.jspecify.annotations.Nullable;
-import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.readings.ReadingColumns;
 import io.gridshed.core.readings.ReadingFlags;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a readings file, whose first row defines the interval grid.
@@ -25,7 +25,8 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
     private static final int SECONDS_PER_HOUR = 3600;
 
     /** A row with an empty {@code energy_wh} is a missing reading. Times without an offset are in {@code timeZone}. */
-    static ReadingsTable readFile(Path file, ZoneId timeZone, @Nullable DateFormat dateFormat, Instant eventStart) throws IOException {
+    static ReadingsTable readFile(Path file, ZoneId timeZone, @Nullable DateFormat dateFormat, Instant eventStart)
+            throws IOException {
         try (CsvReader reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
             var columns = new ReadingColumns(reader, timeZone, dateFormat);
             if (!reader.nextRow()) {

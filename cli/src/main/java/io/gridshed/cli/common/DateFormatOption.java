@@ -1,8 +1,8 @@
 package io.gridshed.cli.common;
 
-import picocli.CommandLine.Option;
 import io.gridshed.api.csv.DateFormat;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** The option {@code --date-format}, as a picocli mixin. */
 public final class DateFormatOption {

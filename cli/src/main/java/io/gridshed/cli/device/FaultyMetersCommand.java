@@ -1,12 +1,12 @@
 package io.gridshed.cli.device;
 
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import io.gridshed.cli.operator.TextTable;
-import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.readings.FaultyMeter;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.TextTable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code gridshed device faulty-meters}. */
 @Command(name = "faulty-meters", description = "List the devices whose readings or power show a meter fault.")

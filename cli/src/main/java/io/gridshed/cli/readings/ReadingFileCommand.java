@@ -1,23 +1,22 @@
 package io.gridshed.cli.readings;
 
-import java.io.PrintWriter;
-import picocli.CommandLine.Mixin;
-import io.gridshed.cli.common.DateFormatOption;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.ReadingsClient;
+import io.gridshed.cli.common.DateFormatOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -53,8 +52,9 @@ abstract class ReadingFileCommand extends OperatorCommand {
         }
         getErr().println("Checking " + path);
         var readingsClient = new ReadingsClient(client, progress -> getErr().println(describeProgress(progress)));
-        ReadingFileReport report =
-                sendFile(readingsClient, new ReadingsClient.Upload(path, timeZone, dateFormat.getDateFormat(), region, isDryRun));
+        ReadingFileReport report = sendFile(
+                readingsClient,
+                new ReadingsClient.Upload(path, timeZone, dateFormat.getDateFormat(), region, isDryRun));
         printResult(report, out -> printReport(report, out));
         if (report.outcome() != Outcome.ACKNOWLEDGED) {
             return ExitStatus.PENDING;
@@ -65,7 +65,11 @@ abstract class ReadingFileCommand extends OperatorCommand {
     private static void printReport(ReadingFileReport report, PrintWriter out) {
         out.printf(
                 "Of %,d readings: %,d counted, %,d repeated, %,d conflicted, %,d impossible.%n",
-                report.readingCount(), report.countedCount(), report.repeatedCount(), report.conflictCount(), report.impossibleCount());
+                report.readingCount(),
+                report.countedCount(),
+                report.repeatedCount(),
+                report.conflictCount(),
+                report.impossibleCount());
         report.problems().forEach(out::println);
         if (report.conflictCount() > 0) {
             out.println("The earlier value of a conflicting reading stays in effect; 'readings correct' replaces it."

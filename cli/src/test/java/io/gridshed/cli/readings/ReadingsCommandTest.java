@@ -1,13 +1,5 @@
 package io.gridshed.cli.readings;
 
-import java.util.stream.IntStream;
-import java.util.Locale;
-import java.time.format.DateTimeFormatter;
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.device.DeviceRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,11 +13,16 @@ import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.results.ResultStore;
@@ -38,10 +35,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -160,8 +160,8 @@ class ReadingsCommandTest {
         assertRefused(formatRow("c", 301, "1"), "not a multiple of reading_interval_s=300", "import");
         assertRefused("c,%s,400,1\n".formatted(START), "must be a multiple of the cluster's", "import");
         assertRefused(formatRow("c", 300, "\"1,500\""), "energy_wh", "import");
-assertRefused("c,%s,86400,1\n".formatted(START), "at most 3600", "import");
-assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "correct", "--reason=test");
+        assertRefused("c,%s,86400,1\n".formatted(START), "at most 3600", "import");
+        assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "correct", "--reason=test");
         assertRefused(formatRow("c", 3 * 86_400, "1"), "is in the future", "import");
         assertRefused(formatRow("c", -105 * 86_400, "1"), "older than retention_days=100", "import");
         assertRefused(formatRow("c", 0, "2"), "same device and interval as line 2", "correct", "--reason=test");
@@ -172,18 +172,23 @@ assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "
     @Test
     void reportsWhatCountedRepeatedConflictedOrWasImpossible() throws IOException {
         sendFile(HEADER + formatRow("e", 0, "10"), "readings", "import");
-        String file = HEADER + formatRow("e", 0, "10") + formatRow("e", 0, "11") + formatRow("e", 300, "40")
-                + formatRow("e", 300, "-7") + formatRow("e", 600, "-900");
+        String file = HEADER
+                + formatRow("e", 0, "10")
+                + formatRow("e", 0, "11")
+                + formatRow("e", 300, "40")
+                + formatRow("e", 300, "-7")
+                + formatRow("e", 600, "-900");
 
         for (String option : List.of("--dry-run=true", "--dry-run=false")) {
             Run run = sendFile(file, "readings", "import", option);
 
             assertThat(run.exitStatus()).isEqualTo(ExitStatus.FAILURE);
-            assertThat(run.output()).contains(
-                    "Of 5 readings: 1 counted, 1 repeated, 2 conflicted, 1 impossible.",
-                    "line 3: 11 Wh for device_id=e conflicts with the 10 Wh",
-                    "line 5: -7 Wh for device_id=e conflicts with the 40 Wh",
-                    "line 6: -900 Wh in 300 s is impossible for device_id=e, which has meter_min_kw=-10.0");
+            assertThat(run.output())
+                    .contains(
+                            "Of 5 readings: 1 counted, 1 repeated, 2 conflicted, 1 impossible.",
+                            "line 3: 11 Wh for device_id=e conflicts with the 10 Wh",
+                            "line 5: -7 Wh for device_id=e conflicts with the 40 Wh",
+                            "line 6: -900 Wh in 300 s is impossible for device_id=e, which has meter_min_kw=-10.0");
         }
         assertThat(readValues("e")).containsExactly(10, 40, null);
     }
@@ -202,20 +207,25 @@ assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "
 
     @Test
     void importsHourlyHistoryAndCorrectsItNinetyDaysLate() throws IOException {
-        DateTimeFormatter format = DateTimeFormatter.ofPattern("M/d/uuuu H:mm", Locale.ROOT).withZone(ZoneOffset.UTC);
+        DateTimeFormatter format =
+                DateTimeFormatter.ofPattern("M/d/uuuu H:mm", Locale.ROOT).withZone(ZoneOffset.UTC);
         List<String> rows = IntStream.range(0, 90 * 24)
-                .mapToObj(hour -> "h,%s,3600,%d\n".formatted(format.format(START.minusSeconds(3600L * hour)), 1200 + hour))
+                .mapToObj(hour ->
+                        "h,%s,3600,%d\n".formatted(format.format(START.minusSeconds(3600L * hour)), 1200 + hour))
                 .toList()
                 .reversed();
         String dateOption = "--date-format=MM/DD/YYYY";
 
-        assertThat(sendFile(HEADER + String.join("", rows), "readings", "import", "--time-zone=UTC", dateOption).output())
+        assertThat(sendFile(HEADER + String.join("", rows), "readings", "import", "--time-zone=UTC", dateOption)
+                        .output())
                 .contains("Of 2,160 readings: 2,160 counted");
         assertThat(readValues("h")).containsExactly(100, 100, 100);
 
         String corrected = HEADER + rows.getFirst().replaceFirst(",\\d+\n", ",77\n");
         sendFile(corrected, "readings", "correct", "--reason=late", "--time-zone=UTC", dateOption);
-        assertThat(sendFile(corrected, "readings", "import", "--time-zone=UTC", dateOption).output()).contains("1 repeated");
+        assertThat(sendFile(corrected, "readings", "import", "--time-zone=UTC", dateOption)
+                        .output())
+                .contains("1 repeated");
     }
 
     @Test
@@ -223,10 +233,13 @@ assertRefused(formatRow("c", 300, "48213"), "48213 Wh in 300 s is impossible", "
         DeviceRegistry registry = control.getState().getRegistry();
         uploadReadings(registry.findDeviceIndex("i"), 240, 5000);
         uploadReadings(registry.findDeviceIndex("j"), 12, -5000);
-        OBSERVATIONS.recordMeasurement(registry.findDeviceIndex("k"), PowerMeasurement.packMeasurement(1, Integer.MAX_VALUE, false), 0);
+        OBSERVATIONS.recordMeasurement(
+                registry.findDeviceIndex("k"), PowerMeasurement.packMeasurement(1, Integer.MAX_VALUE, false), 0);
 
-        await().atMost(Duration.ofMinutes(3)).untilAsserted(() -> assertThat(runCommand("device", "faulty-meters").output())
-                .isEqualToNormalizingWhitespace("""
+        await().atMost(Duration.ofMinutes(3))
+                .untilAsserted(
+                        () -> assertThat(runCommand("device", "faulty-meters").output())
+                                .isEqualToNormalizingWhitespace("""
                         DEVICE REGION DIAGNOSIS DISQUALIFIED
                         i north above_range yes
                         j north below_range no

@@ -1,6 +1,5 @@
 package io.gridshed.core.readings;
 
-
 /** Divides the energy of a long interval among the intervals of the grid. */
 public final class EnergySplit {
     private EnergySplit() {}

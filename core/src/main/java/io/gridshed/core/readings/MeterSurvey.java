@@ -1,9 +1,8 @@
 package io.gridshed.core.readings;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.Optional;
 
 /** The meters of a region whose recent readings show a fault, as {@link MeterSurveyor} found them. Immutable. */
 public final class MeterSurvey {

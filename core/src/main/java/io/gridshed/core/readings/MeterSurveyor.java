@@ -1,14 +1,13 @@
 package io.gridshed.core.readings;
 
-import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.DeviceRegistry;
-import com.google.common.collect.Maps;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.BitSet;
 
 /** Finds the faulty meters of a region in its last day of readings, in one pass. */
 public final class MeterSurveyor {
@@ -41,7 +40,13 @@ public final class MeterSurveyor {
     private final int[] constantPeerCounts = new int[DeviceType.ALL.size()];
 
     /** The readings of one device. */
-    private record Summary(int presentCount, int uncurtailedCount, int belowCount, int aboveCount, int lowestWattHours, int highestWattHours) {}
+    private record Summary(
+            int presentCount,
+            int uncurtailedCount,
+            int belowCount,
+            int aboveCount,
+            int lowestWattHours,
+            int highestWattHours) {}
 
     private MeterSurveyor(DeviceRegistry registry, int intervalSeconds) {
         this.registry = registry;
@@ -49,7 +54,8 @@ public final class MeterSurveyor {
     }
 
     /** Judges the readings of the {@link #WINDOW} before {@code nowMillis} by the ranges that are enrolled now. */
-    public static MeterSurvey surveyMeters(DeviceRegistry registry, ReadingSource source, long readingsIndex, long nowMillis) {
+    public static MeterSurvey surveyMeters(
+            DeviceRegistry registry, ReadingSource source, long readingsIndex, long nowMillis) {
         var grid = new ReadingGrid(source.getIntervalSeconds());
         long startMillis = grid.getStartMillis(grid.getInterval(nowMillis - WINDOW.toMillis()));
         long endMillis = grid.getStartMillis(grid.getInterval(nowMillis));
@@ -93,16 +99,21 @@ public final class MeterSurveyor {
     private void judgeDevice(int deviceIndex, Summary readings) {
         boolean hasHistory = (long) readings.uncurtailedCount() * intervalSeconds >= MIN_HISTORY.toSeconds();
         if (readings.belowCount() + readings.aboveCount() >= MIN_IMPOSSIBLE_COUNT) {
-            addDiagnosis(deviceIndex, readings.belowCount() > readings.aboveCount() ? MeterDiagnosis.BELOW_RANGE : MeterDiagnosis.ABOVE_RANGE);
+            addDiagnosis(
+                    deviceIndex,
+                    readings.belowCount() > readings.aboveCount()
+                            ? MeterDiagnosis.BELOW_RANGE
+                            : MeterDiagnosis.ABOVE_RANGE);
             disqualifiedDevices.set(deviceIndex, hasHistory);
         } else if (hasHistory) {
             boolean isConstant = (long) readings.highestWattHours() - readings.lowestWattHours() <= ROUNDING_WATT_HOURS;
-            boolean isIdle = isConstant && MeterRange.IDLE.isPlausibleEnergy(readings.highestWattHours(), intervalSeconds);
+            boolean isIdle =
+                    isConstant && MeterRange.IDLE.isPlausibleEnergy(readings.highestWattHours(), intervalSeconds);
             if (readings.uncurtailedCount() == readings.presentCount()) {
                 int type = registry.getDeviceType(deviceIndex).ordinal();
                 peerCounts[type]++;
                 idlePeerCounts[type] += isIdle ? 1 : 0;
-constantPeerCounts[type] += isConstant && !isIdle ? 1 : 0;
+                constantPeerCounts[type] += isConstant && !isIdle ? 1 : 0;
             }
             constantDevices.set(deviceIndex, isConstant);
             idleDevices.set(deviceIndex, isIdle);
@@ -115,8 +126,7 @@ constantPeerCounts[type] += isConstant && !isIdle ? 1 : 0;
             boolean isIdle = idleDevices.get(deviceIndex);
             boolean mayIdleAllDay = type == DeviceType.BATTERY || type == DeviceType.EV_CHARGER;
             int similarCount = (isIdle ? idlePeerCounts : constantPeerCounts)[type.ordinal()];
-            if (!(isIdle && mayIdleAllDay)
-                    && similarCount < NORMAL_FRACTION * peerCounts[type.ordinal()]) {
+            if (!(isIdle && mayIdleAllDay) && similarCount < NORMAL_FRACTION * peerCounts[type.ordinal()]) {
                 addDiagnosis(deviceIndex, isIdle ? MeterDiagnosis.ZERO : MeterDiagnosis.CONSTANT);
                 disqualifiedDevices.set(deviceIndex);
             }

@@ -1,16 +1,17 @@
 package io.gridshed.core.dispatch;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.core.device.DeviceTableView;
-import io.gridshed.core.device.DeviceTable;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeviceReportsTest {
     private static final long REPORT_MILLIS = 1_800_000_000_000L;
@@ -25,7 +26,10 @@ class DeviceReportsTest {
         "THERMOSTAT, 6000, 24000, 30000, 24000"
     })
     void clampsPowerToTheEnrolledRange(DeviceType type, int exportLimit, int importLimit, int reported, int expected) {
-        var device = DeviceRecord.newBuilder().setDeviceType(type.ordinal()).setMeterExportLimitWatts(exportLimit).setMeterImportLimitWatts(importLimit);
+        var device = DeviceRecord.newBuilder()
+                .setDeviceType(type.ordinal())
+                .setMeterExportLimitWatts(exportLimit)
+                .setMeterImportLimitWatts(importLimit);
 
         assertThat(createReports(device, reported, 0).getMeasurement(0))
                 .isEqualTo(PowerMeasurement.packMeasurement(REPORT_MILLIS, expected, true));
@@ -33,9 +37,14 @@ class DeviceReportsTest {
 
     @Test
     void extendsTheTimeoutByTheRefreshInterval() {
-        assertThat(createReports(DeviceRecord.newBuilder(), 1000, 61).isReporting(0)).isFalse();
-        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 360).isReporting(0)).isTrue();
-        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 361).isReporting(0)).isFalse();
+        assertThat(createReports(DeviceRecord.newBuilder(), 1000, 61).isReporting(0))
+                .isFalse();
+        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 360)
+                        .isReporting(0))
+                .isTrue();
+        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 361)
+                        .isReporting(0))
+                .isFalse();
     }
 
     @Test
@@ -50,6 +59,7 @@ class DeviceReportsTest {
         table.setRecord(0, device.setRatedWatts(4000).build());
         var observations = new DeviceObservations();
         observations.recordMeasurement(0, PowerMeasurement.packMeasurement(REPORT_MILLIS, powerWatts, true), 0);
-        return new DeviceReports(new DeviceTableView(() -> table), observations, REPORT_MILLIS + ageSeconds * 1000L, TIMEOUT_MILLIS);
+        return new DeviceReports(
+                new DeviceTableView(() -> table), observations, REPORT_MILLIS + ageSeconds * 1000L, TIMEOUT_MILLIS);
     }
 }

@@ -1,16 +1,17 @@
 package io.gridshed.core.readings;
 
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import java.util.ArrayList;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceTableView;
-import io.gridshed.core.device.DeviceTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MeterSurveyorTest implements ReadingSource {
     private static final int HOUR_SECONDS = 3600;
@@ -28,8 +29,13 @@ class MeterSurveyorTest implements ReadingSource {
 
         MeterSurvey survey = surveyMeters();
 
-        assertThat(IntStream.range(4, 8).mapToObj(index -> survey.findDiagnosis(index).orElseThrow()))
-                .containsExactly(MeterDiagnosis.ABOVE_RANGE, MeterDiagnosis.BELOW_RANGE, MeterDiagnosis.CONSTANT, MeterDiagnosis.ZERO);
+        assertThat(IntStream.range(4, 8)
+                        .mapToObj(index -> survey.findDiagnosis(index).orElseThrow()))
+                .containsExactly(
+                        MeterDiagnosis.ABOVE_RANGE,
+                        MeterDiagnosis.BELOW_RANGE,
+                        MeterDiagnosis.CONSTANT,
+                        MeterDiagnosis.ZERO);
         assertThat(survey.copyDisqualifiedDevices().stream()).containsExactly(4, 5, 6, 7);
     }
 
@@ -47,7 +53,11 @@ class MeterSurveyorTest implements ReadingSource {
     void acceptsOneCounterResetIdleChargersAndAMildDay() {
         addDevices(1, DeviceType.BATTERY, FULL_HISTORY_HOURS, _ -> 8000);
         addDevices(9, DeviceType.BATTERY, FULL_HISTORY_HOURS, _ -> 0);
-        addDevices(1, DeviceType.WATER_HEATER, FULL_HISTORY_HOURS, hour -> hour == 3 ? -9_000_000 : CYCLING.applyAsInt(hour));
+        addDevices(
+                1,
+                DeviceType.WATER_HEATER,
+                FULL_HISTORY_HOURS,
+                hour -> hour == 3 ? -9_000_000 : CYCLING.applyAsInt(hour));
         addDevices(9, DeviceType.EV_CHARGER, FULL_HISTORY_HOURS, CYCLING);
         addDevices(1, DeviceType.EV_CHARGER, FULL_HISTORY_HOURS, _ -> 6);
         addDevices(1, DeviceType.THERMOSTAT, FULL_HISTORY_HOURS, CYCLING);
@@ -76,7 +86,8 @@ class MeterSurveyorTest implements ReadingSource {
         for (int device = query.firstDeviceIndex(); device < query.endDeviceIndex(); device++) {
             for (int hour = 0; hour < histories.get(device).length; hour++) {
                 int curtailedSeconds = device < curtailedDeviceCount && hour == 0 ? HOUR_SECONDS : 0;
-                block.addReading(device, hour, histories.get(device)[hour], curtailedSeconds, /* isImpossible= */ false);
+                block.addReading(
+                        device, hour, histories.get(device)[hour], curtailedSeconds, /* isImpossible= */ false);
             }
         }
         return block;
@@ -101,7 +112,12 @@ class MeterSurveyorTest implements ReadingSource {
     private void addDevices(int deviceCount, DeviceType type, int historyHours, IntUnaryOperator wattHoursByHour) {
         for (int number = 0; number < deviceCount; number++) {
             int deviceIndex = table.getDeviceIds().addId("d" + histories.size());
-            table.setRecord(deviceIndex, DeviceRecord.newBuilder().setDeviceType(type.ordinal()).setRatedWatts(4000).build());
+            table.setRecord(
+                    deviceIndex,
+                    DeviceRecord.newBuilder()
+                            .setDeviceType(type.ordinal())
+                            .setRatedWatts(4000)
+                            .build());
             table.setValue(DeviceField.IS_OWNED, deviceIndex, 1);
             histories.add(IntStream.range(0, historyHours).map(wattHoursByHour).toArray());
         }

@@ -89,8 +89,8 @@ public final class ReadingCursor {
         int highest = energy;
         // A run changes the energy by less than 2^12 per reading, so only its first value can be near an overflow.
         if (Math.abs(energy) >>> SAFE_MAGNITUDE_BITS != 0) {
- endCount = 1;
-}
+            endCount = 1;
+        }
         int count = 0;
         while (true) {
             if (wattHours != null) {
@@ -113,13 +113,13 @@ public final class ReadingCursor {
             position++;
             energy += (tagged >>> 2) ^ -(tagged >>> 1 & 1);
             lowest = Math.min(lowest, energy);
-highest = Math.max(highest, energy);
+            highest = Math.max(highest, energy);
         }
         reader.skipBytes(position - reader.getPosition());
         readingIndex += count - 1;
         energyWattHours = energy;
         lowestWattHours = Math.min(lowestWattHours, lowest);
-highestWattHours = Math.max(highestWattHours, highest);
+        highestWattHours = Math.max(highestWattHours, highest);
         return count;
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.protocol.message;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -54,9 +54,9 @@ class ReadingChunkTest {
         }
         assertThat(decoded).isEqualTo(Arrays.stream(wattHours, 0, count).boxed().toList());
         ReadingCursor validated = chunk.openCursor();
-validated.validateRemaining();
-assertThat(validated.getLowestWattHours()).isEqualTo(Collections.min(decoded));
-assertThat(validated.getHighestWattHours()).isEqualTo(Collections.max(decoded));
+        validated.validateRemaining();
+        assertThat(validated.getLowestWattHours()).isEqualTo(Collections.min(decoded));
+        assertThat(validated.getHighestWattHours()).isEqualTo(Collections.max(decoded));
     }
 
     @Property(seed = "2", tries = 200)

@@ -1,25 +1,25 @@
 package io.gridshed.region.readings;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.IntSummaryStatistics;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.readings.EnergySplit;
-import io.gridshed.core.readings.ReadingsExpiredException;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.protocol.message.ReadingCursor;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.api.readings.ReadingFileReport;
 import io.gridshed.api.readings.proto.ReadingFileReply;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.EnergySplit;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReadingCursor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Compares the rows of one batch of a readings file with the stored readings and with each other, in file order. It
@@ -54,7 +54,8 @@ final class FileComparison {
 
     /** Throws if a row lies in a deleted period, or if a correction is impossible. */
     void compareRuns(List<FileRun> runs, ReadingSource source, long readingsIndex) {
-        var groups = runs.stream().collect(Collectors.groupingBy(this::toReadKey, LinkedHashMap::new, Collectors.toList()));
+        var groups =
+                runs.stream().collect(Collectors.groupingBy(this::toReadKey, LinkedHashMap::new, Collectors.toList()));
         for (List<FileRun> group : groups.values()) {
             ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
             group.forEach(run -> compareRun(run, stored));
@@ -71,13 +72,18 @@ final class FileComparison {
     }
 
     private ReadKey toReadKey(FileRun run) {
-        return new ReadKey(run.deviceIndex() / DEVICES_PER_READ, grid.getPartition(grid.getInterval(run.getStartMillis(0))));
+        return new ReadKey(
+                run.deviceIndex() / DEVICES_PER_READ, grid.getPartition(grid.getInterval(run.getStartMillis(0))));
     }
 
     private static ReadingBlock readStoredBlock(List<FileRun> group, ReadingSource source, long readingsIndex) {
-        IntSummaryStatistics devices = group.stream().mapToInt(FileRun::deviceIndex).summaryStatistics();
+        IntSummaryStatistics devices =
+                group.stream().mapToInt(FileRun::deviceIndex).summaryStatistics();
         FileRun earliest = Collections.min(group, Comparator.comparingLong(run -> run.getStartMillis(0)));
-        long endMillis = group.stream().mapToLong(run -> run.chunk().getEndMillis()).max().orElseThrow();
+        long endMillis = group.stream()
+                .mapToLong(run -> run.chunk().getEndMillis())
+                .max()
+                .orElseThrow();
         try {
             return source.readBlock(new ReadingQuery(
                     readingsIndex, devices.getMin(), devices.getMax() + 1, earliest.getStartMillis(0), endMillis));
@@ -87,7 +93,8 @@ final class FileComparison {
     }
 
     private void compareRun(FileRun run, ReadingBlock stored) {
-        int firstOffset = (int) grid.getInterval(run.getStartMillis(0) - stored.getQuery().startMillis());
+        int firstOffset =
+                (int) grid.getInterval(run.getStartMillis(0) - stored.getQuery().startMillis());
         MeterRange range = validator.meterRanges().apply(run.deviceIndex());
         ReadingCursor cursor = run.chunk().openCursor();
         for (int offset = 0; offset < run.chunk().getReadingCount(); offset += run.getReadingsPerRow()) {
@@ -164,7 +171,11 @@ final class FileComparison {
         reply.setConflictCount(reply.getConflictCount() + 1);
         if (hasRoomForProblem()) {
             String problem = "%d Wh for device_id=%s conflicts with the %d Wh%s of an earlier upload, file or row"
-                    .formatted(row.wattHours(), row.run().rows().getDeviceId(), storedWattHours, isStoredImpossible ? ", flagged impossible," : "");
+                    .formatted(
+                            row.wattHours(),
+                            row.run().rows().getDeviceId(),
+                            storedWattHours,
+                            isStoredImpossible ? ", flagged impossible," : "");
             reply.addProblems(row.run().describeProblem(row.readingOffset(), problem));
         }
         int partCount = row.run().getReadingsPerRow();

@@ -1,9 +1,9 @@
 package io.gridshed.region.readings;
 
-import io.grpc.StatusRuntimeException;
-import io.grpc.Status;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 
 /** Consecutive rows of a readings file, with the index of their device. */
 record FileRun(String fileName, ReadingFileBatch.Run rows, int deviceIndex, ReadingChunk chunk) {
@@ -17,11 +17,14 @@ record FileRun(String fileName, ReadingFileBatch.Run rows, int deviceIndex, Read
 
     /** Prefixes {@code problem} with the file and the line of a reading. */
     String describeProblem(int readingOffset, String problem) {
-        return "%s, line %d: %s".formatted(fileName, rows.getFirstLine() + readingOffset / getReadingsPerRow(), problem);
+        return "%s, line %d: %s"
+                .formatted(fileName, rows.getFirstLine() + readingOffset / getReadingsPerRow(), problem);
     }
 
     /** Creates the error that refuses the whole file. */
     StatusRuntimeException createError(int readingOffset, String defect) {
-        return Status.INVALID_ARGUMENT.withDescription(describeProblem(readingOffset, defect)).asRuntimeException();
+        return Status.INVALID_ARGUMENT
+                .withDescription(describeProblem(readingOffset, defect))
+                .asRuntimeException();
     }
 }

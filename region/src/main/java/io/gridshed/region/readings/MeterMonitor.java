@@ -1,25 +1,24 @@
 package io.gridshed.region.readings;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import java.util.Optional;
-import java.time.Duration;
-import io.grpc.stub.StreamObserver;
-import io.grpc.Status;
-import io.gridshed.api.rpc.RpcResponses;
-import io.gridshed.core.time.TimeSource;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.core.readings.MeterSurveyor;
-import io.gridshed.core.readings.MeterSurvey;
-import io.gridshed.core.readings.MeterDiagnosis;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.region.control.ControlPlane;
-import io.gridshed.api.readings.proto.MeterServiceGrpc;
-import io.gridshed.api.readings.proto.FaultyMeterRequest;
 import io.gridshed.api.readings.proto.FaultyMeterList;
+import io.gridshed.api.readings.proto.FaultyMeterRequest;
+import io.gridshed.api.readings.proto.MeterServiceGrpc;
+import io.gridshed.api.rpc.RpcResponses;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.readings.MeterDiagnosis;
+import io.gridshed.core.readings.MeterSurvey;
+import io.gridshed.core.readings.MeterSurveyor;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.region.control.ControlPlane;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Surveys the region's meters in the background on every voter, so that a round only tests a bit and a new leader has
@@ -66,13 +65,14 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
             return;
         }
         long nowMillis = control.getRegionTimeMillis();
-        long historyIndex =
-                readings.getLastChangeIndex(nowMillis - MeterSurveyor.WINDOW.toMillis(), nowMillis - HISTORY_AGE.toMillis());
+        long historyIndex = readings.getLastChangeIndex(
+                nowMillis - MeterSurveyor.WINDOW.toMillis(), nowMillis - HISTORY_AGE.toMillis());
         long startNanos = timeSource.getMonotonicNanos();
         boolean isDue = survey == null || startNanos - surveyEndNanos >= getPauseNanos(historyIndex);
         polledIndex = readingsIndex;
         if (isDue) {
-            MeterSurvey result = MeterSurveyor.surveyMeters(control.getState().getRegistry(), readings, readingsIndex, nowMillis);
+            MeterSurvey result =
+                    MeterSurveyor.surveyMeters(control.getState().getRegistry(), readings, readingsIndex, nowMillis);
             observations.setDisqualifiedDevices(result.copyDisqualifiedDevices());
             survey = result;
             surveyedIndex = readingsIndex;
@@ -102,7 +102,9 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
     private FaultyMeterList listMeters(FaultyMeterRequest request) {
         MeterSurvey current = survey;
         if (current == null) {
-            throw Status.UNAVAILABLE.withDescription("The node has not surveyed its meters yet").asRuntimeException();
+            throw Status.UNAVAILABLE
+                    .withDescription("The node has not surveyed its meters yet")
+                    .asRuntimeException();
         }
         DeviceRegistry registry = control.getState().getRegistry();
         var list = FaultyMeterList.newBuilder();
@@ -114,7 +116,9 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
                 list.addMetersBuilder()
                         .setDeviceIndex(deviceIndex)
                         .setDeviceId(registry.getDeviceId(deviceIndex))
-                        .setDiagnosis(diagnosis.orElse(MeterDiagnosis.POWER_OUT_OF_RANGE).ordinal())
+                        .setDiagnosis(diagnosis
+                                .orElse(MeterDiagnosis.POWER_OUT_OF_RANGE)
+                                .ordinal())
                         .setIsDisqualified(observations.isDisqualified(deviceIndex));
             }
         }

@@ -1,8 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.protocol.message.UploadRejection;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.api.readings.proto.ReadingFileReply;
@@ -13,11 +10,14 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Checks and stores the readings that operators import or correct. Calls block; they run on virtual threads. */
 final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsServiceImplBase {
@@ -27,7 +27,12 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
     private final ReplicatedLog log;
     private final ReadingsStateMachine readings;
 
-    ReadingFileService(ControlPlane control, ReadingValidator validator, LogReadingSink sink, ReplicatedLog log, ReadingsStateMachine readings) {
+    ReadingFileService(
+            ControlPlane control,
+            ReadingValidator validator,
+            LogReadingSink sink,
+            ReplicatedLog log,
+            ReadingsStateMachine readings) {
         this.control = control;
         this.validator = validator;
         this.sink = sink;
@@ -37,7 +42,8 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     @Override
     public void checkReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        RpcResponses.sendResponse(observer, () -> compareRuns(request, resolveRuns(request)).getReply());
+        RpcResponses.sendResponse(
+                observer, () -> compareRuns(request, resolveRuns(request)).getReply());
     }
 
     @Override
@@ -48,7 +54,9 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             if (request.hasCorrection()) {
                 appendCorrection(request, runs);
             } else {
-                comparison.getImportedBatches().forEach(batch -> sink.submitWithoutDelay(batch).join());
+                comparison
+                        .getImportedBatches()
+                        .forEach(batch -> sink.submitWithoutDelay(batch).join());
             }
             return comparison.getReply();
         });
@@ -66,7 +74,11 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         var correction = CorrectionEntry.newBuilder()
                 .setRecord(request.getCorrection())
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
-        log.appendEntry(ReadingsStateMachine.createEntry().setCorrection(correction).build().toByteArray()).join();
+        log.appendEntry(ReadingsStateMachine.createEntry()
+                        .setCorrection(correction)
+                        .build()
+                        .toByteArray())
+                .join();
     }
 
     /** Finds the device indexes, and throws at the first reading that this region cannot store. */
@@ -82,12 +94,18 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         for (ReadingFileBatch.Run rows : request.getRunsList()) {
             byte[] encoded = rows.getChunk().toByteArray();
             int deviceIndex = registry.findDeviceIndex(rows.getDeviceId());
-            var run = new FileRun(request.getFileName(), rows, deviceIndex, ReadingChunk.parseChunk(encoded, 0, encoded.length));
+            var run = new FileRun(
+                    request.getFileName(), rows, deviceIndex, ReadingChunk.parseChunk(encoded, 0, encoded.length));
             for (int offset = 0; offset < run.chunk().getReadingCount(); offset++) {
                 long startMillis = run.getStartMillis(offset);
                 if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwnedAt(deviceIndex, startMillis)) {
-                    throw run.createError(offset, "region %s did not own device_id=%s at %s; name the region that did"
-                            .formatted(request.getRegion(), rows.getDeviceId(), Instant.ofEpochMilli(startMillis)));
+                    throw run.createError(
+                            offset,
+                            "region %s did not own device_id=%s at %s; name the region that did"
+                                    .formatted(
+                                            request.getRegion(),
+                                            rows.getDeviceId(),
+                                            Instant.ofEpochMilli(startMillis)));
                 }
                 checkInterval(run, offset);
             }
@@ -104,7 +122,11 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         UploadRejection rejection = validator.findRejection(intervalSeconds, startMillis, endMillis);
         if (rejection != UploadRejection.NONE
                 && !(rejection == UploadRejection.EXPIRED && readings.isPartitionPinned(startMillis))) {
-            throw run.createError(offset, validator.findDefect(intervalSeconds, startMillis, endMillis).orElseThrow());
+            throw run.createError(
+                    offset,
+                    validator
+                            .findDefect(intervalSeconds, startMillis, endMillis)
+                            .orElseThrow());
         }
     }
 }

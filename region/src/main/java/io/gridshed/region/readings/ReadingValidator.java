@@ -1,12 +1,11 @@
 package io.gridshed.region.readings;
 
-import java.util.function.IntFunction;
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.readings.proto.EnergyRange;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.protocol.message.UploadRejection;
 import java.time.Duration;
@@ -14,7 +13,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,7 +23,10 @@ import java.util.function.LongSupplier;
  * @param meterRanges maps a device index to its enrolled range
  */
 public record ReadingValidator(
-        ReadingGrid grid, ReadingSettings settings, IntFunction<MeterRange> meterRanges, LongSupplier regionTimeMillis) {
+        ReadingGrid grid,
+        ReadingSettings settings,
+        IntFunction<MeterRange> meterRanges,
+        LongSupplier regionTimeMillis) {
     /** A reading may end this far in the future, which allows for every valid clock error. */
     private static final Duration FUTURE_TOLERANCE = Duration.ofMinutes(5);
 
@@ -82,7 +84,12 @@ public record ReadingValidator(
             int minimum = range.getMinimumWattHours(grid.getIntervalSeconds());
             int maximum = range.getMaximumWattHours(grid.getIntervalSeconds());
             if (cursor.getLowestWattHours() < minimum || cursor.getHighestWattHours() > maximum) {
-                ranges.put(deviceIndex, EnergyRange.newBuilder().setMinimumWattHours(minimum).setMaximumWattHours(maximum).build());
+                ranges.put(
+                        deviceIndex,
+                        EnergyRange.newBuilder()
+                                .setMinimumWattHours(minimum)
+                                .setMaximumWattHours(maximum)
+                                .build());
             }
         });
         return ranges;

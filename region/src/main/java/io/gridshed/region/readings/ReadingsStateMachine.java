@@ -1,17 +1,13 @@
 package io.gridshed.region.readings;
 
-import java.util.HashMap;
-import io.gridshed.core.format.StoredFormat;
-import io.gridshed.core.readings.proto.UploadEntry;
-import io.gridshed.core.readings.proto.EnergyRange;
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.github.luben.zstd.Zstd;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.readings.ChangeIndex;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
@@ -22,8 +18,10 @@ import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
+import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.ReadingsSnapshot;
+import io.gridshed.core.readings.proto.UploadEntry;
 import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
@@ -34,6 +32,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +157,9 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     /** Returns whether a published result keeps the partition that contains {@code timeMillis}. */
     boolean isPartitionPinned(long timeMillis) {
         long partition = grid.getPartition(grid.getInterval(timeMillis));
-        return pins.isPinned(grid.getStartMillis(grid.getFirstInterval(partition)), grid.getStartMillis(grid.getFirstInterval(partition + 1)));
+        return pins.isPinned(
+                grid.getStartMillis(grid.getFirstInterval(partition)),
+                grid.getStartMillis(grid.getFirstInterval(partition + 1)));
     }
 
     public ReadingOutbox getOutbox() {
@@ -174,7 +175,13 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     private static Map<Integer, EnergyRange> getPlausibleRanges(UploadEntry upload) {
         Map<Integer, EnergyRange> ranges = new HashMap<>(upload.getPlausibleRangesMap());
-        upload.getLimitWattHoursMap().forEach((deviceIndex, limit) -> ranges.put(deviceIndex, EnergyRange.newBuilder().setMinimumWattHours(-limit).setMaximumWattHours(limit).build()));
+        upload.getLimitWattHoursMap()
+                .forEach((deviceIndex, limit) -> ranges.put(
+                        deviceIndex,
+                        EnergyRange.newBuilder()
+                                .setMinimumWattHours(-limit)
+                                .setMaximumWattHours(limit)
+                                .build()));
         return Map.copyOf(ranges);
     }
 

@@ -1,10 +1,10 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.api.config.RegionConfig;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
@@ -51,7 +51,8 @@ public final class RegionReadings implements AutoCloseable {
 
     private RegionReadings(
             NodeContext context,
-            ControlPlane control, DeviceObservations observations,
+            ControlPlane control,
+            DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
             CompletableFuture<?> precondition)
@@ -89,7 +90,8 @@ public final class RegionReadings implements AutoCloseable {
      */
     public static RegionReadings startReadings(
             NodeContext context,
-            ControlPlane control, DeviceObservations observations,
+            ControlPlane control,
+            DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
             CompletableFuture<?> precondition) {
@@ -98,7 +100,8 @@ public final class RegionReadings implements AutoCloseable {
             var _ = readings.timer.scheduleWithFixedDelay(
                     readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
             context.config().regions().forEach(region -> readings.startForwarder(context, region));
-            var _ = readings.surveyThread.scheduleWithFixedDelay(readings::surveyMeters, 0, MeterMonitor.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+            var _ = readings.surveyThread.scheduleWithFixedDelay(
+                    readings::surveyMeters, 0, MeterMonitor.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
             return readings;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -122,7 +125,7 @@ public final class RegionReadings implements AutoCloseable {
     public List<BindableService> createServices() {
         return List.of(
                 new ReadingFileService(control, uploads.validator(), uploads.localSink(), log, stateMachine),
-meters,
+                meters,
                 new ForwardedReadingService(control, uploads.routingSink()),
                 new UploadRelayService(log, stateMachine.getOutbox()));
     }

@@ -1,9 +1,9 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.readings.proto.EnergyRange;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.core.readings.proto.UploadEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogUnavailableException;
@@ -37,7 +37,8 @@ final class UploadQueue {
     private boolean isCommitDue = true;
     private int inFlightCount;
 
-    private record Upload(ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges, CompletableFuture<Void> commit) {
+    private record Upload(
+            ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges, CompletableFuture<Void> commit) {
         int getSizeBytes() {
             return batch.getSizeBytes() + plausibleRanges.size() * MAX_BYTES_PER_RANGE;
         }

@@ -1,12 +1,12 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.device.MeterRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.core.time.TimeSource;
@@ -32,7 +32,11 @@ class BackpressureTest {
                 appends.add(new CompletableFuture<>());
                 return appends.getLast();
             },
-            new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), () -> TestBatches.toMillis(1000)),
+            new ReadingValidator(
+                    GRID,
+                    ReadingSettings.DEFAULT,
+                    _ -> new MeterRange(-24_000, 24_000),
+                    () -> TestBatches.toMillis(1000)),
             new TimeSource() {
                 @Override
                 public long getEpochMillis() {

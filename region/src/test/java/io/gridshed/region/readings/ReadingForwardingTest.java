@@ -1,6 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.device.MeterRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.api.readings.proto.ForwardedReadings;
 import io.gridshed.api.readings.proto.ForwardingReply;
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
@@ -288,7 +288,8 @@ class ReadingForwardingTest {
         private void startLog(ReadingsStateMachine stateMachine) {
             readings = stateMachine;
             log = new InMemoryLog(readings);
-            var validator = new ReadingValidator(GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), this::getRegionTimeMillis);
+            var validator = new ReadingValidator(
+                    GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), this::getRegionTimeMillis);
             var logSink = new LogReadingSink(
                     log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
             // No timer runs here, so each batch starts its own commit interval.

@@ -1,8 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.readings.proto.UploadEntry;
-import com.github.luben.zstd.Zstd;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -12,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingGrid;
@@ -23,6 +22,7 @@ import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
+import io.gridshed.core.readings.proto.UploadEntry;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.readings.store.SegmentStore;
@@ -60,7 +60,10 @@ class ReadingsLogTest {
         log = new InMemoryLog(readings);
         // Device n may export n * 12 kW.
         var validator = new ReadingValidator(
-                GRID, ReadingSettings.DEFAULT, device -> new MeterRange(device * -12_000, 24_000), () -> toMillis(NOW_INTERVAL));
+                GRID,
+                ReadingSettings.DEFAULT,
+                device -> new MeterRange(device * -12_000, 24_000),
+                () -> toMillis(NOW_INTERVAL));
         sink = new LogReadingSink(log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
     }
 
@@ -92,7 +95,11 @@ class ReadingsLogTest {
     void replaysTheSymmetricLimitOfFormatVersion2() {
         byte[] chunks = Zstd.compress(packBatch(createBatch(0, createChunk(0, -2000, 2001, -2001))));
 
-        long cut = appendEntry(ReadingsEntry.newBuilder().setFormatVersion(2).setUpload(UploadEntry.newBuilder().setCompressedChunks(ByteString.copyFrom(chunks)).putLimitWattHours(0, 2000)));
+        long cut = appendEntry(ReadingsEntry.newBuilder()
+                .setFormatVersion(2)
+                .setUpload(UploadEntry.newBuilder()
+                        .setCompressedChunks(ByteString.copyFrom(chunks))
+                        .putLimitWattHours(0, 2000)));
 
         assertThat(describeReadings(readings, cut, 0)).containsExactly("-2000", "2001 impossible", "-2001 impossible");
     }

@@ -1,43 +1,43 @@
 package io.gridshed.simulator.verification;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.BitSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.ZoneOffset;
-import java.time.Instant;
-import java.nio.file.Path;
-import io.gridshed.simulator.scenario.ScenarioFiles;
-import io.gridshed.simulator.random.RandomStream;
-import io.gridshed.simulator.fleet.settings.FleetSettings;
-import io.gridshed.simulator.fleet.settings.FleetDefinition;
-import io.gridshed.simulator.fleet.population.Population;
-import io.gridshed.simulator.appliance.MeterSettings;
-import io.gridshed.simulator.appliance.MeterFault;
-import io.gridshed.simulator.appliance.ApplianceModel;
-import io.gridshed.simulator.appliance.Appliance;
-import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.ComfortLimit;
-import io.gridshed.core.verification.VerificationParameters;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.InMemoryReadings;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.results.InMemoryResult;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.MeterSurveyor;
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceTableView;
-import io.gridshed.core.device.DeviceTable;
 import com.google.common.math.Stats;
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.MeterSurveyor;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.results.InMemoryResult;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.appliance.Appliance;
+import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.appliance.MeterFault;
+import io.gridshed.simulator.appliance.MeterSettings;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.settings.FleetDefinition;
+import io.gridshed.simulator.fleet.settings.FleetSettings;
+import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.scenario.ScenarioFiles;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,13 +87,16 @@ final class FaultyMeterStudy {
     }
 
     FaultyMeterStudy(int deviceCount, long seed) {
-        population = new Population(ScenarioFiles.readScenario(SCENARIO_FILE, new ScenarioFiles.Overrides(seed, deviceCount, Map.of()))
-                .scenario()
-                .getFleetDefinition());
+        population = new Population(
+                ScenarioFiles.readScenario(SCENARIO_FILE, new ScenarioFiles.Overrides(seed, deviceCount, Map.of()))
+                        .scenario()
+                        .getFleetDefinition());
         ApplianceModel model = createModel(List.of());
         for (int index = 0; index < deviceCount; index++) {
             table.getDeviceIds().addId(seed + "-" + index);
-            table.setRecord(index, model.createRecord(index, population.getType(index), "").build());
+            table.setRecord(
+                    index,
+                    model.createRecord(index, population.getType(index), "").build());
             table.setValue(DeviceField.IS_OWNED, index, 1);
             workingDevices.add(meterDevice(model, index));
         }
@@ -104,7 +107,15 @@ final class FaultyMeterStudy {
     /** Arguments: device count and seed count. The working directory must be that of this module. */
     public static void main(String[] arguments) {
         List<FaultyMeterStudy> studies = createStudies(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
-        System.out.printf("Working meters disqualified: %d, of which not idle all day: %d%n", studies.stream().mapToInt(study -> study.findDisqualifiedDevices(study.workingDevices).cardinality()).sum(), studies.stream().mapToInt(FaultyMeterStudy::countFalseDisqualifications).sum());
+        System.out.printf(
+                "Working meters disqualified: %d, of which not idle all day: %d%n",
+                studies.stream()
+                        .mapToInt(study -> study.findDisqualifiedDevices(study.workingDevices)
+                                .cardinality())
+                        .sum(),
+                studies.stream()
+                        .mapToInt(FaultyMeterStudy::countFalseDisqualifications)
+                        .sum());
         for (MeterFault.Kind kind : MeterFault.Kind.values()) {
             System.out.printf(
                     "%s: before the event %s, from its start %s, from its middle %s%n",
@@ -116,18 +127,27 @@ final class FaultyMeterStudy {
     }
 
     static List<FaultyMeterStudy> createStudies(int deviceCount, int seedCount) {
-        return LongStream.rangeClosed(1, seedCount).parallel().mapToObj(seed -> new FaultyMeterStudy(deviceCount, seed)).toList();
+        return LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToObj(seed -> new FaultyMeterStudy(deviceCount, seed))
+                .toList();
     }
 
     /** Returns the change of each study's verified total, relative to its true one. The kinds share the faulty meters. */
-    static Stats measureShifts(List<FaultyMeterStudy> studies, List<MeterFault.Kind> kinds, @Nullable Double startAtSeconds) {
-        List<MeterFault> faults = kinds.stream().map(kind -> new MeterFault(kind, FAULTY_FRACTION / kinds.size(), startAtSeconds)).toList();
+    static Stats measureShifts(
+            List<FaultyMeterStudy> studies, List<MeterFault.Kind> kinds, @Nullable Double startAtSeconds) {
+        List<MeterFault> faults = kinds.stream()
+                .map(kind -> new MeterFault(kind, FAULTY_FRACTION / kinds.size(), startAtSeconds))
+                .toList();
         return Stats.of(studies.parallelStream().mapToDouble(study -> study.measureShift(faults)));
     }
 
     /** Leaves out the few water heaters whose modelled history has no heating: they look like a dead meter. */
     int countFalseDisqualifications() {
-        return (int) findDisqualifiedDevices(workingDevices).stream().filter(index -> Arrays.stream(workingDevices.get(index).wattHours(), 0, HISTORY_COUNT).anyMatch(wattHours -> wattHours != 0)).count();
+        return (int) findDisqualifiedDevices(workingDevices).stream()
+                .filter(index -> Arrays.stream(workingDevices.get(index).wattHours(), 0, HISTORY_COUNT)
+                        .anyMatch(wattHours -> wattHours != 0))
+                .count();
     }
 
     private double measureShift(List<MeterFault> faults) {
@@ -139,7 +159,8 @@ final class FaultyMeterStudy {
     }
 
     private BitSet findDisqualifiedDevices(List<MeteredDevice> devices) {
-        return MeterSurveyor.surveyMeters(registry, new History(devices), 1, START.toEpochMilli()).copyDisqualifiedDevices();
+        return MeterSurveyor.surveyMeters(registry, new History(devices), 1, START.toEpochMilli())
+                .copyDisqualifiedDevices();
     }
 
     private double computeRelativeError(List<MeteredDevice> devices) {
@@ -151,13 +172,21 @@ final class FaultyMeterStudy {
             readings.add(ingestWindow(index, devices.get(index)));
             if (!disqualified.get(index)) {
                 DeviceType type = registry.getDeviceType(index);
-                participants.add(Participant.createUnregistered(registry.getDeviceId(index), index, type.getExternalName(), type.ordinal(), isTreated(index)));
+                participants.add(Participant.createUnregistered(
+                        registry.getDeviceId(index), index, type.getExternalName(), type.ordinal(), isTreated(index)));
                 trueShedWh += devices.get(index).trueShedWh();
             }
         }
         var parameters = new VerificationParameters(
-                BaselineMethod.CONTROL_GROUP, START, START.plusSeconds((long) WINDOW_COUNT * INTERVAL_SECONDS), INTERVAL_SECONDS,
-                ZoneOffset.UTC, List.of(), List.of(), /* lookBackDays= */ 0, VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT);
+                BaselineMethod.CONTROL_GROUP,
+                START,
+                START.plusSeconds((long) WINDOW_COUNT * INTERVAL_SECONDS),
+                INTERVAL_SECONDS,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                /* lookBackDays= */ 0,
+                VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT);
         InMemoryResult result = InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
         return result.summary().computeTotals().shedWh() / trueShedWh - 1;
     }
@@ -177,13 +206,15 @@ final class FaultyMeterStudy {
         DeviceType type = population.getType(index);
         Appliance appliance = model.createAppliance(index, type);
         int[] wattHours = new int[HISTORY_COUNT + WINDOW_COUNT];
-        appliance.fillHistory(START.minus(MeterSurveyor.WINDOW).toEpochMilli(), INTERVAL_SECONDS, wattHours, HISTORY_COUNT);
+        appliance.fillHistory(
+                START.minus(MeterSurveyor.WINDOW).toEpochMilli(), INTERVAL_SECONDS, wattHours, HISTORY_COUNT);
         if (isTreated(index)) {
             appliance.startCurtailment(AccuracyStudy.createAction(type), ComfortLimit.APPLIANCE_DEFAULT);
         }
         for (int offset = 0; offset < WINDOW_COUNT; offset++) {
             long counterWh = Math.round(appliance.getReportedWattHours());
-            appliance.advanceTo(START.plusSeconds((offset + 1L) * INTERVAL_SECONDS).toEpochMilli());
+            appliance.advanceTo(
+                    START.plusSeconds((offset + 1L) * INTERVAL_SECONDS).toEpochMilli());
             wattHours[HISTORY_COUNT + offset] = (int) (Math.round(appliance.getReportedWattHours()) - counterWh);
         }
         return new MeteredDevice(wattHours, appliance.getBaselineEnergyWattHours() - appliance.getEnergyWattHours());
@@ -197,7 +228,14 @@ final class FaultyMeterStudy {
         FleetDefinition definition = population.getDefinition();
         FleetSettings fleet = definition.fleet();
         var meters = new MeterSettings(fleet.ratingErrorSigma(), fleet.meterNoiseSigma(), faults);
-        return new ApplianceModel(fleet.loadModel(), fleet.deviceTypes(), definition.behavior(), meters, null, definition.seed(), START.toEpochMilli());
+        return new ApplianceModel(
+                fleet.loadModel(),
+                fleet.deviceTypes(),
+                definition.behavior(),
+                meters,
+                null,
+                definition.seed(),
+                START.toEpochMilli());
     }
 
     private static String formatShifts(Stats shifts) {

@@ -1,9 +1,10 @@
 package io.gridshed.simulator.verification;
 
-import java.util.List;
-import io.gridshed.simulator.appliance.MeterFault;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.simulator.appliance.MeterFault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class FaultyMeterTest {
     @Test
@@ -13,6 +14,8 @@ class FaultyMeterTest {
 
         assertThat(studies).allMatch(study -> study.countFalseDisqualifications() == 0);
         assertThat(FaultyMeterStudy.measureShifts(studies, kinds, null).mean()).isBetween(-0.005, 0.005);
-        assertThat(FaultyMeterStudy.measureShifts(studies, kinds, FaultyMeterStudy.EVENT_START_SECONDS).mean()).isBetween(-0.015, 0.015);
+        assertThat(FaultyMeterStudy.measureShifts(studies, kinds, FaultyMeterStudy.EVENT_START_SECONDS)
+                        .mean())
+                .isBetween(-0.015, 0.015);
     }
 }

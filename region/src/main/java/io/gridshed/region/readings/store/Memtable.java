@@ -1,10 +1,10 @@
 package io.gridshed.region.readings.store;
 
-import io.gridshed.core.readings.proto.EnergyRange;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,7 +46,10 @@ final class Memtable implements AutoCloseable {
 
     /** A {@link LoggedBatch} whose chunks are in the arena. */
     private record StoredBatch(
-            long logIndex, boolean isCorrection, MemorySegment packedChunks, Map<Integer, EnergyRange> plausibleRanges) {}
+            long logIndex,
+            boolean isCorrection,
+            MemorySegment packedChunks,
+            Map<Integer, EnergyRange> plausibleRanges) {}
 
     Memtable(ReadingGrid grid) {
         this.grid = grid;
@@ -149,8 +152,9 @@ final class Memtable implements AutoCloseable {
         if (interval + cursor.getReadingCount() <= firstInterval) {
             return;
         }
-        EnergyRange range =
-                batch.plausibleRanges().isEmpty() ? null : batch.plausibleRanges().get(run.deviceIndex);
+        EnergyRange range = batch.plausibleRanges().isEmpty()
+                ? null
+                : batch.plausibleRanges().get(run.deviceIndex);
         // Each reading of a device that has left its range is a run, so that it has its own kind.
         int maxRunLength = range == null ? ReadingRun.MAX_READING_COUNT : 1;
         int usualKind = batch.isCorrection() ? ReadingRun.KIND_CORRECTION : ReadingRun.KIND_PLAUSIBLE;
@@ -161,7 +165,9 @@ final class Memtable implements AutoCloseable {
             run.firstInterval = interval;
             run.readingCount = cursor.advanceRun(
                     run.energyWattHours, (int) Math.min(maxRunLength, partitionEndInterval - interval));
-            boolean isImpossible = range != null && (run.energyWattHours[0] < range.getMinimumWattHours() || run.energyWattHours[0] > range.getMaximumWattHours());
+            boolean isImpossible = range != null
+                    && (run.energyWattHours[0] < range.getMinimumWattHours()
+                            || run.energyWattHours[0] > range.getMaximumWattHours());
             run.kind = isImpossible ? ReadingRun.KIND_IMPOSSIBLE : usualKind;
             run.curtailedSeconds = cursor.getCurtailedSeconds();
             run.appliedEpoch = cursor.getEpoch();

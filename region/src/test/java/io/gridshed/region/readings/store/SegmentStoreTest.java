@@ -1,6 +1,5 @@
 package io.gridshed.region.readings.store;
 
-import io.gridshed.core.readings.proto.EnergyRange;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -16,6 +15,7 @@ import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
@@ -181,7 +181,12 @@ class SegmentStoreTest {
             byte[] encoded = chunk.build().getEncoded();
             batch.addChunk(device, encoded, 0, encoded.length);
             if (!isCorrection) {
-                limits.put(device, EnergyRange.newBuilder().setMinimumWattHours(-LIMIT_WATT_HOURS).setMaximumWattHours(LIMIT_WATT_HOURS).build());
+                limits.put(
+                        device,
+                        EnergyRange.newBuilder()
+                                .setMinimumWattHours(-LIMIT_WATT_HOURS)
+                                .setMaximumWattHours(LIMIT_WATT_HOURS)
+                                .build());
             }
         }
         return new LoggedBatch(logIndex, isCorrection, packBatch(batch), limits);
