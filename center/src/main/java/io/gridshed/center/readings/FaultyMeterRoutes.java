@@ -1,6 +1,6 @@
 package io.gridshed.center.readings;
 
-import io.gridshed.api.auth.Role;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.http.Route;
@@ -32,7 +32,8 @@ final class FaultyMeterRoutes {
     }
 
     Route createRoute() {
-        return Route.defineRoute("GET", FaultyMeter.PATH, Role.VIEWER, "List the devices whose meters appear faulty")
+        return Route.defineRoute(
+                        "GET", FaultyMeter.PATH, Permission.READ_DEVICES, "List the devices whose meters appear faulty")
                 .addQueryParameter("region", "Only this region. Without it, every region must be reachable.")
                 .respondWithPage(
                         FaultyMeter.class,
