@@ -36,7 +36,8 @@ public final class CenterNode {
         return RunningNode.startNode(context, CenterNode::startSubsystems);
     }
 
-    private static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
+    /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
+    public static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
         CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
         var resultChains = new ResultVersionChains();
         var stateMachine =
@@ -50,9 +51,11 @@ public final class CenterNode {
         closer.register(Reconciler.startReconciler(
                 context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.createServices(context, settings, replica, links);
-        TaskRunner tasks = context.createTaskRunner();
-        closer.register(tasks::close);
-        tasks.startTask("warm-up", () -> WarmUp.warmUpEventPath(context, links));
+        if (context.runtime().shouldWarmUp()) {
+            TaskRunner tasks = context.createTaskRunner();
+            closer.register(tasks::close);
+            tasks.startTask("warm-up", () -> WarmUp.warmUpEventPath(context, links));
+        }
         registerMetrics(context, services.regions());
         CenterResults results = CenterResults.startResults(
                 context, new ReplicaVersionLog(replica), resultChains, services.audit()::recordRequest);

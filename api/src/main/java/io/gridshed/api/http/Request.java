@@ -25,12 +25,16 @@ public final class Request {
 
     private static final Pattern IDEMPOTENCY_KEY = Pattern.compile("[!-~]{1,128}");
 
-    private final Context context;
+    private final Exchange exchange;
     private final Route route;
     private final @Nullable Principal principal;
 
     Request(Context context, Route route, @Nullable Principal principal) {
-        this.context = context;
+        this(new JavalinExchange(context), route, principal);
+    }
+
+    public Request(Exchange exchange, Route route, @Nullable Principal principal) {
+        this.exchange = exchange;
         this.route = route;
         this.principal = principal;
     }
@@ -42,7 +46,7 @@ public final class Request {
 
     /** Returns the {@code Idempotency-Key} header, or a new random key if there is none. */
     public String getIdempotencyKey() {
-        String key = context.header(IDEMPOTENCY_KEY_HEADER);
+        String key = exchange.findHeader(IDEMPOTENCY_KEY_HEADER);
         if (key == null) {
             return UUID.randomUUID().toString();
         }
@@ -57,7 +61,7 @@ public final class Request {
     }
 
     public String getPathParameter(String name) {
-        return context.pathParam(name);
+        return exchange.getPathParameter(name);
     }
 
     public long getIntegerPathParameter(String name, long min, long max) {
@@ -71,7 +75,7 @@ public final class Request {
     /** Returns every value of a query parameter that may be repeated. */
     public List<String> getQueryParameters(String name) {
         checkArgument(route.queryParameters().containsKey(name), "The route declares no query parameter %s", name);
-        return context.queryParams(name);
+        return exchange.getQueryParameters(name);
     }
 
     public Optional<Long> findIntegerQueryParameter(String name, long min, long max) {
@@ -113,19 +117,19 @@ public final class Request {
 
     /** Returns the body, which fails with status 413 once it exceeds the route's limit. */
     public InputStream openBody() {
-        return new LimitedBody(context.bodyInputStream(), context.req().getContentLengthLong(), route.maxBodyBytes());
+        return exchange.openBody(route.maxBodyBytes());
     }
 
     public Optional<String> findHeader(String name) {
-        return Optional.ofNullable(context.header(name));
+        return Optional.ofNullable(exchange.findHeader(name));
     }
 
     public void setResponseHeader(String name, String value) {
-        context.header(name, value);
+        exchange.setResponseHeader(name, value);
     }
 
     public void setResponseStatus(int statusCode) {
-        context.status(statusCode);
+        exchange.setResponseStatus(statusCode);
     }
 
     static long parseInteger(String name, String text, long min, long max) {

@@ -3,6 +3,7 @@ package io.gridshed.api.log;
 import com.google.common.io.MoreFiles;
 import io.gridshed.api.auth.AuditRecorder;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,18 +43,12 @@ public final class OfflineActions {
         DurableFiles.syncPath(nodeDirectory);
     }
 
-    /** Starts a thread that records the stored actions, and retries until the log is available or it is interrupted. */
-    public static Thread startRecorder(Path nodeDirectory, AuditRecorder audit) {
+    /** Starts a task that records the stored actions, and retries until the log is available. */
+    public static void startRecorder(TaskRunner tasks, Path nodeDirectory, AuditRecorder audit) {
         Path directory = nodeDirectory.resolve(DIRECTORY_NAME);
-        return Thread.ofVirtual().name("offline-actions").start(() -> {
-            try {
-                while (Files.exists(directory) && !tryRecordActions(directory, audit)) {
-                    Thread.sleep(RETRY_INTERVAL);
-                }
-            } catch (IOException e) {
-                LOG.error("Cannot add the actions in directory={} to the audit log", directory, e);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
+        tasks.startTask("offline-actions", () -> {
+            while (Files.exists(directory) && !tryRecordActions(directory, audit)) {
+                Thread.sleep(RETRY_INTERVAL);
             }
         });
     }

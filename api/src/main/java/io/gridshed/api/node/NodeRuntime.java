@@ -4,6 +4,7 @@ import io.gridshed.api.task.TaskThreads;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The threads, randomness and replicated logs of a node, which the deterministic simulation replaces. */
@@ -15,4 +16,10 @@ public interface NodeRuntime extends TaskThreads {
 
     /** See {@link RaftLog#startLog}. */
     ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
+
+    /** Returns whether tasks that only load and compile classes are useful. */
+    boolean shouldWarmUp();
+
+    /** Returns the result of {@code computation}, which may wait for a thread pool but not for the network or a log. */
+    <T> T runComputation(Supplier<T> computation);
 }

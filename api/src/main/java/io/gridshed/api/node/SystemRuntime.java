@@ -6,6 +6,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
 import java.security.SecureRandom;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The runtime of a real node. */
@@ -34,5 +35,15 @@ final class SystemRuntime implements NodeRuntime {
     @Override
     public ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
         return RaftLog.startLog(context.getLogOptions(kind), stateMachine);
+    }
+
+    @Override
+    public boolean shouldWarmUp() {
+        return true;
+    }
+
+    @Override
+    public <T> T runComputation(Supplier<T> computation) {
+        return computation.get();
     }
 }

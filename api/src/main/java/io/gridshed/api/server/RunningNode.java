@@ -8,6 +8,7 @@ import io.gridshed.api.log.LogRoutes;
 import io.gridshed.api.log.OfflineActions;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.node.NodeMetrics;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.replication.ReplicatedLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -60,7 +61,9 @@ public final class RunningNode implements Closeable {
     private void serveOperatorApi(NodeContext context, OperatorApi api) {
         List<Route> routes = new ArrayList<>(api.routes());
         routes.addAll(new LogRoutes(context, api.logs(), api.audit()).createRoutes());
-        closer.register(OfflineActions.startRecorder(context.dataDirectory(), api.audit())::interrupt);
+        TaskRunner tasks = context.createTaskRunner();
+        closer.register(tasks::close);
+        OfflineActions.startRecorder(tasks, context.dataDirectory(), api.audit());
         NodeMetrics.registerMetrics(context, api.logs());
         closer.register(HttpServer.startServer(context, api.logs(), api.isTokenRevoked(), routes)::close);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Futures;
 import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -41,7 +42,7 @@ final class StagedImport implements Closeable {
 
     /** Serializes and writes one batch while the caller checks the rows of the next. */
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("import-writer").daemon().factory());
+            Thread.ofVirtual().name("import-writer").factory());
 
     private final Deque<Future<Integer>> writes = new ArrayDeque<>();
     private long rowCount;

@@ -211,7 +211,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         int deviceCount = Math.min(
                 MAX_WARM_UP_DEVICE_COUNT,
                 planner.refreshSurvey(control.getRegionTimeMillis()).eligibleCount());
-        if (deviceCount > 2 * warmedDeviceCount) {
+        if (deviceCount > 2 * warmedDeviceCount && runtime.shouldWarmUp()) {
             warmedDeviceCount = deviceCount;
             DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());
         }

@@ -73,7 +73,7 @@ public final class Gateway implements AutoCloseable {
         List<Channel> peers = context.getPeers().stream()
                 .map(peer -> context.channels().getChannel(peer.id()))
                 .toList();
-        var publisher = new DigestPublisher(node.site(), node.id(), peers);
+        var publisher = new DigestPublisher(node.site(), node.id(), peers, context.createTaskRunner());
         GatewayCore core = GatewayCore.createCore(
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
                 Runtime.getRuntime().availableProcessors(),

@@ -33,7 +33,14 @@ public final class RegionResults implements AutoCloseable {
             NodeContext context, ControlPlane control, ReadingSource source, ReplicatedLog log, ResultStore store) {
         ResultSettings settings = context.config().getSettings("results", ResultSettings.class, ResultSettings.DEFAULT);
         var publisher = new VersionPublisher(
-                context.getRegion(), settings, context.secrets().readResultsKey(), control, source, log, store);
+                context.runtime(),
+                context.getRegion(),
+                settings,
+                context.secrets().readResultsKey(),
+                control,
+                source,
+                log,
+                store);
         var reader = new VersionReader(store, source, control.getState().getRegistry());
         var results = new RegionResults(
                 publisher, new ResultService(control, log, reader, publisher), context.createTaskRunner());

@@ -5,6 +5,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.core.readings.ReadingSource;
@@ -51,6 +52,7 @@ final class VersionPublisher implements AutoCloseable {
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
     private static final int WORKER_NICE_INCREMENT = 15;
 
+    private final NodeRuntime runtime;
     private final RegionConfig region;
     private final ResultSettings settings;
     private final PrivateKey signingKey;
@@ -64,6 +66,7 @@ final class VersionPublisher implements AutoCloseable {
             new ForkJoinPool(Runtime.getRuntime().availableProcessors(), BackgroundWorker::new, null, false);
 
     VersionPublisher(
+            NodeRuntime runtime,
             RegionConfig region,
             ResultSettings settings,
             PrivateKey signingKey,
@@ -71,6 +74,7 @@ final class VersionPublisher implements AutoCloseable {
             ReadingSource source,
             ReplicatedLog log,
             ResultStore store) {
+        this.runtime = runtime;
         this.region = region;
         this.settings = settings;
         this.signingKey = signingKey;
@@ -183,7 +187,8 @@ final class VersionPublisher implements AutoCloseable {
         VerificationParameters parameters = readings.parameters();
         var participants =
                 new EventParticipants(event, otherEvents, control.getState().getRegistry(), parameters);
-        ComputedVersion content = ComputedVersion.computeVersion(participants, readings, previous, workers);
+        ComputedVersion content =
+                runtime.runComputation(() -> ComputedVersion.computeVersion(participants, readings, previous, workers));
         String rowsRoot = content.computeRowsRoot();
         if (previous != null
                 && stage != ResultStage.FINAL

@@ -5,6 +5,7 @@ import io.gridshed.api.gateway.proto.Digest;
 import io.gridshed.api.gateway.proto.GatewayServiceGrpc;
 import io.gridshed.api.gateway.proto.ListObservationsRequest;
 import io.gridshed.api.gateway.proto.PublishDigestsRequest;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
@@ -14,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +36,11 @@ public final class DigestPublisher implements AutoCloseable {
     private final String nodeId;
     private final Map<Channel, BlockingQueue<Digest>> queues;
     private final LongAdder droppedCount = new LongAdder();
-    private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("gateway-digest-", 0).daemon().factory());
+    private final TaskRunner tasks;
 
-    public DigestPublisher(String region, String nodeId, List<Channel> peers) {
+    /** @param tasks is closed with the publisher */
+    public DigestPublisher(String region, String nodeId, List<Channel> peers, TaskRunner tasks) {
+        this.tasks = tasks;
         this.region = region;
         this.nodeId = nodeId;
         queues = Maps.toMap(peers, _ -> new ArrayBlockingQueue<>(QUEUE_CAPACITY));
@@ -49,8 +49,8 @@ public final class DigestPublisher implements AutoCloseable {
     /** Starts the threads, and copies what the peers have observed so far into {@code observations}. */
     public void startPublishing(DeviceObservations observations) {
         queues.forEach((peer, queue) -> {
-            executor.execute(() -> sendDigests(peer, queue));
-            executor.execute(() -> copyObservations(peer, observations));
+            tasks.repeatTask("gateway-digest", Duration.ZERO, () -> sendDigests(peer, queue));
+            tasks.startTask("gateway-observations", () -> copyObservations(peer, observations));
         });
     }
 
@@ -70,20 +70,14 @@ public final class DigestPublisher implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdownNow();
+        tasks.close();
     }
 
-    private void sendDigests(Channel peer, BlockingQueue<Digest> queue) {
-        try {
-            while (true) {
-                List<Digest> digests = new ArrayList<>(List.of(queue.take()));
-                Thread.sleep(LINGER);
-                queue.drainTo(digests);
-                sendRequest(peer, digests);
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+    private void sendDigests(Channel peer, BlockingQueue<Digest> queue) throws InterruptedException {
+        List<Digest> digests = new ArrayList<>(List.of(queue.take()));
+        Thread.sleep(LINGER);
+        queue.drainTo(digests);
+        sendRequest(peer, digests);
     }
 
     private void sendRequest(Channel peer, List<Digest> digests) {
