@@ -5,11 +5,13 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.RoaringBitmapWriter;
 
 /** Filters device bitmaps, and converts them to and from the bytes that protobuf messages hold. */
 public final class Bitmaps {
+    private static final int FILTER_BATCH_SIZE = 256;
+
     private Bitmaps() {}
 
     /** Returns the portable serialization of {@code bitmap}, or no bytes if it is empty. */
@@ -37,16 +39,18 @@ public final class Bitmaps {
 
     /** Returns a new bitmap of the elements that pass {@code filter}. */
     public static RoaringBitmap filterBitmap(RoaringBitmap bitmap, IntPredicate filter) {
-        if (bitmap.isEmpty()) {
-            return new RoaringBitmap();
-        }
-        RoaringBitmapWriter<RoaringBitmap> writer =
-                RoaringBitmapWriter.writer().constantMemory().get();
-        bitmap.forEach((int element) -> {
-            if (filter.test(element)) {
-                writer.add(element);
+        var passed = new RoaringBitmap();
+        var batch = new int[FILTER_BATCH_SIZE];
+        for (BatchIterator iterator = bitmap.getBatchIterator(); iterator.hasNext(); ) {
+            int elementCount = iterator.nextBatch(batch);
+            int passedCount = 0;
+            for (int i = 0; i < elementCount; i++) {
+                if (filter.test(batch[i])) {
+                    batch[passedCount++] = batch[i];
+                }
             }
-        });
-        return writer.get();
+            passed.addN(batch, 0, passedCount);
+        }
+        return passed;
     }
 }

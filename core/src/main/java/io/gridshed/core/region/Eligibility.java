@@ -17,6 +17,7 @@ final class Eligibility {
     private final String eventId;
     private final long timeMillis;
     private final boolean hasRestoreRules;
+    private final boolean hasOtherEvents;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap chargedDevices;
@@ -29,6 +30,8 @@ final class Eligibility {
         this.timeMillis = timeMillis;
         this.hasRestoreRules = hasRestoreRules;
         eventId = spec.getEventId();
+        hasOtherEvents = data.events.getUnfinishedEvents().stream()
+                .anyMatch(other -> !other.event().getEventId().equals(eventId));
         scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
@@ -51,6 +54,11 @@ final class Eligibility {
                 || shadow.getKindValue() == ShadowKind.SHADOW_KIND_RAMP_VALUE;
     }
 
+    /** Returns whether another event is unfinished, and so may hold devices. */
+    boolean hasOtherEvents() {
+        return hasOtherEvents;
+    }
+
     boolean hasDurationLimits() {
         return programs.values().stream().anyMatch(program -> program.getMaxEventDurationMillis() > 0);
     }
@@ -64,7 +72,7 @@ final class Eligibility {
                 && data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
                 && scopeFilter.test(deviceIndex)
                 && (programs.isEmpty() || isWithinProgramLimits(deviceIndex))
-                && isObtainable(deviceIndex);
+                && (!hasOtherEvents || isObtainable(deviceIndex));
     }
 
     /** Returns whether no other event holds the device, or this one may take it from that event. */

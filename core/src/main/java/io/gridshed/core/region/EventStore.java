@@ -28,6 +28,7 @@ final class EventStore {
     private final ShadowStore shadows;
     private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
     private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
+    private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
 
     EventStore(DeviceTable devices, ShadowStore shadows) {
         this.devices = devices;
@@ -63,9 +64,7 @@ final class EventStore {
     }
 
     ImmutableList<TrackedEvent> getUnfinishedEvents() {
-        return events.values().stream()
-                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                .collect(toImmutableList());
+        return unfinishedEvents;
     }
 
     void putEvent(TrackedEvent tracked) {
@@ -84,6 +83,9 @@ final class EventStore {
                 .putAll(events)
                 .putAll(stagedEvents)
                 .buildKeepingLast();
+        unfinishedEvents = events.values().stream()
+                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .collect(toImmutableList());
         ImmutableList<RegionEvent> published =
                 stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         stagedEvents.clear();

@@ -39,7 +39,7 @@ public interface RegionState {
     /** Returns which devices the event has waived or may waive; none if it is unknown. */
     EventUsage getUsage(String eventId);
 
-    /** Returns a new bitmap of the owned devices in {@code scope}, without {@code excluded}. */
+    /** Returns a new bitmap of the devices in {@code scope}, owned or not, without {@code excluded}. */
     RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);
 
     /**

@@ -50,7 +50,9 @@ final class RoundApplier {
 
         EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
         data.events.commandRelease(event, released, context);
-        displaceDevices(added);
+        if (eligibility.hasOtherEvents()) {
+            displaceDevices(added);
+        }
         cohorts.forEach((limitEndMillis, devices) ->
                 data.shadows.commandDevices(devices, createCurtailment(tracked, limitEndMillis)));
         data.events.putEvent(recordRound(tracked, added, released)

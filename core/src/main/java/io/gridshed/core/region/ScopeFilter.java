@@ -23,7 +23,7 @@ final class ScopeFilter {
         return requireValues(filter, devices, DeviceField.DEVICE_TYPE, deviceTypes);
     }
 
-    /** Returns the owned devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
+    /** Returns the devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
     static RoaringBitmap findDevices(EventScope scope, DeviceTable devices, RoaringBitmap excluded) {
         RoaringBitmap labelled = RoaringBitmap.bitmapOfRange(0, devices.getPublishedCount());
         if (scope.getFeedersCount() > 0) {
@@ -32,10 +32,9 @@ final class ScopeFilter {
             labelled.and(devices.findLabelledDevices(DeviceField.SUBSTATION, scope.getSubstationsList()));
         }
         labelled.andNot(excluded);
-        IntPredicate filter = createFilter(scope, devices);
-        return Bitmaps.filterBitmap(
-                labelled,
-                deviceIndex -> devices.getValue(DeviceField.IS_OWNED, deviceIndex) != 0 && filter.test(deviceIndex));
+        return scope.equals(EventScope.getDefaultInstance())
+                ? labelled
+                : Bitmaps.filterBitmap(labelled, createFilter(scope, devices));
     }
 
     private static IntPredicate requireNames(
