@@ -6,9 +6,8 @@ import io.gridshed.api.task.Signal;
 import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
+import io.gridshed.core.dispatch.RoundPass;
 import io.gridshed.core.dispatch.RoundPlanner;
-import io.gridshed.core.dispatch.RoundPlanner.SurveyCounts;
-import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionEvent;
@@ -23,8 +22,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -47,9 +45,6 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
-    /** Devices report to a restarted cell within this time. An event's candidates are fixed, so it is worth waiting. */
-    private static final Duration RECONNECT_TIME = Duration.ofSeconds(30);
-
     /** This many synthetic devices make the JIT compiler optimize the loops over devices. */
     private static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
 
@@ -61,9 +56,6 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private final NodeRuntime runtime;
     private final TaskRunner tasks;
     private final Signal eventChanges;
-
-    /** Region time of this node's first survey, or 0. */
-    private volatile long firstSurveyMillis;
 
     private int warmedDeviceCount;
 
@@ -130,48 +122,31 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private void runDueRounds() throws InterruptedException {
         boolean hasRunningEvent = control.getState().getEvents().stream().anyMatch(RegionEvent::isRunning);
         eventChanges.awaitNotification(hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL);
-        if (!control.isLeader()
-                || !control.isClockValid()
-                || !control.getState().isDispatchEnabled()) {
-            return;
-        }
-        List<String> eventIds = control.getState().getEvents().stream()
-                .filter(RegionEvent::isRunning)
-                .sorted(Comparator.comparingInt(
-                                (RegionEvent event) -> event.getSpec().getPriority())
-                        .reversed())
-                .map(RegionEvent::getEventId)
-                .toList();
-        for (String eventId : eventIds) {
-            // A failure leaves the assignment as it is, and must not stop the rounds of other events.
-            if (!tasks.runGuarded(ROUNDS_TASK, () -> runRoundIfDue(eventId))) {
-                runtime.getWaiter().sleepFor(FAILURE_BACKOFF);
+        var pass = new RoundPass(control.getState(), settings);
+        boolean hasFailed = false;
+        while (canDispatch()) {
+            long nowMillis = control.getRegionTimeMillis();
+            Optional<RegionEvent> event = pass.takeNextEvent(nowMillis);
+            if (event.isEmpty()) {
+                break;
             }
+            // A failure leaves the assignment as it is, and must not delay the rounds of other events.
+            hasFailed |= !tasks.runGuarded(ROUNDS_TASK, () -> runRound(event.get(), nowMillis));
+        }
+        if (hasFailed) {
+            eventChanges.awaitNotification(FAILURE_BACKOFF);
         }
     }
 
-    private void runRoundIfDue(String eventId) throws InterruptedException {
-        // An earlier round of this pass may have displaced some of the event's devices.
-        RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
-        long nowMillis = control.getRegionTimeMillis();
-        if (RoundSchedule.isRoundDue(event, nowMillis, settings) && !isAwaitingReconnects(event, nowMillis)) {
-            commitRound(planningTimer.record(() ->
-                    planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
-        }
+    private boolean canDispatch() {
+        return control.isLeader()
+                && control.isClockValid()
+                && control.getState().isDispatchEnabled();
     }
 
-    /** Returns whether this node started so recently that an event would be left with too few candidates for good. */
-    private boolean isAwaitingReconnects(RegionEvent event, long nowMillis) {
-        boolean isNewlyStarted = firstSurveyMillis == 0 || nowMillis - firstSurveyMillis < RECONNECT_TIME.toMillis();
-        if (!isNewlyStarted || !event.selectedDevices().isEmpty()) {
-            return false;
-        }
-        if (planner.quoteCapacity(event.getSpec(), nowMillis).getCapacityWatts()
-                >= event.getSpec().getTargetWatts()) {
-            return false;
-        }
-        SurveyCounts counts = planner.refreshSurvey(nowMillis);
-        return counts.reportingCount() < counts.eligibleCount() / 2;
+    private void runRound(RegionEvent event, long nowMillis) throws InterruptedException {
+        commitRound(planningTimer.record(
+                () -> planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
     }
 
     private void commitRound(RoundEntry round) throws InterruptedException {
@@ -204,9 +179,6 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private void refreshSurvey() throws InterruptedException {
         while (!control.isClockValid()) {
             runtime.getWaiter().sleepFor(POLL_INTERVAL);
-        }
-        if (firstSurveyMillis == 0) {
-            firstSurveyMillis = control.getRegionTimeMillis();
         }
         int deviceCount = Math.min(
                 MAX_WARM_UP_DEVICE_COUNT,

@@ -100,16 +100,15 @@ class RoundSchedulerTest {
     }
 
     @Test
-    void restartedLeaderWaitsForReportsBeforeItFixesCandidates() {
+    void restartedLeaderSelectsAtOnceAndAddsTheDevicesThatReportLater() {
         recordReports(100);
         startScheduler();
         control.applyEntry(control.createEntry().setEventSpec(SPEC));
-        awaitSchedulerPasses();
-        assertThat(getEvent().rounds()).isEmpty();
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(50);
 
         recordReports(DEVICE_COUNT);
-        control.nowMillis = START_MILLIS + 1000;
-        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+        control.nowMillis = START_MILLIS + 10_000;
+        assertThat(awaitRound(2).assignedDevices().getCardinality()).isEqualTo(200);
     }
 
     private void startScheduler() {
