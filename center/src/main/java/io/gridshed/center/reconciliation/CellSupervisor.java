@@ -30,7 +30,11 @@ import org.slf4j.LoggerFactory;
 final class CellSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
 
-    private final CenterReplica replica;
+    
+/** So many identifiers fit in one log entry besides the largest request. */
+private static final int MAX_MERGED_DEVICE_COUNT = 10_000;
+
+private final CenterReplica replica;
     private final RegionLink link;
     private boolean wasReachable;
 
@@ -106,14 +110,20 @@ final class CellSupervisor {
             if (page.getRecordsCount() == 0 || !page.getCellId().equals(cell.getCellId())) {
                 return;
             }
-            for (LocalAuditRecord record : page.getRecordsList()) {
-                replica.appendEntry(CenterEntry.newBuilder()
-                        .setMergeLocalAction(MergeLocalAction.newBuilder()
-                                .setCell(identifyCell(cell.getCellId()))
-                                .setRecord(record)));
-            }
-        }
-    }
+            page.getRecordsList().forEach(record -> mergeRecord(cell.getCellId(), record));
+}
+}
+
+private void mergeRecord(String cellId, LocalAuditRecord record) {
+List<String> deviceIds = record.getDeviceIdsList();
+int offset = 0;
+do {
+int endOffset = Math.min(deviceIds.size(), offset + MAX_MERGED_DEVICE_COUNT);
+replica.appendEntry(CenterEntry.newBuilder().setMergeLocalAction(MergeLocalAction.newBuilder().setCell(identifyCell(cellId))
+.setRecord(record.toBuilder().clearDeviceIds().addAllDeviceIds(deviceIds.subList(offset, endOffset))).setDeviceOffset(offset).setHasMoreDevices(endOffset < deviceIds.size())));
+offset = endOffset;
+} while (offset < deviceIds.size());
+}
 
     /** @param cell read before the call that returned {@code status}, whose barrier covers all that it names */
     private void detectRollback(CellRecord cell, RegionStatus status) {

@@ -1,5 +1,7 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.core.region.proto.Fence;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.api.node.Futures;
@@ -97,18 +99,14 @@ final class OutboxDeliverer {
     }
 
     private Attempt sendItem(OutboxItem item, @Nullable Attempt oldest) {
-        String cellId = replica.readState(
-                state -> state.getCells().getCell(link.getRegion()).getCellId());
+        Fence fence = replica.readState(state -> state.getCells().getFence(link.getRegion()));
+String cellId = fence.getCellId();
         // A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
         checkState(
                 oldest == null || oldest.cellId().equals(cellId),
                 "region=%s was rebuilt during a delivery",
                 link.getRegion());
-        // An enrollment is built outside the lock, which the entries of an import need. A record that changes meanwhile
-        // is sent again by a later item.
-        RegistryChange change = item.hasEnrolledDevices()
-                ? replica.readState(state -> state).createChange(item)
-                : replica.readState(state -> state.createChange(item));
+        RegistryChange change = replica.readState(state -> state.getMessages().createMessage(List.of(state.getOutbox().findNextItem(link.getRegion(), item.getSequence() - 1).orElse(item)), fence));
         CompletableFuture<ControlResult> answer = link.applyChange(change);
         var _ = answer.whenComplete((_, _) -> replica.signalChange());
         return new Attempt(item, cellId, answer);
@@ -130,16 +128,9 @@ final class OutboxDeliverer {
                 .setCellId(attempt.cellId())
                 .setLogIndex(result.getLogIndex())
                 .setSequence(attempt.item().getSequence());
-        if (result.getTransferRecordsCount() > 0) {
-            // After the merge the center holds every restriction in the records, and attaches them at the adoption.
-            supervisor.mergeLocalActions();
-        }
-        for (TransferRecord record : result.getTransferRecordsList()) {
-            delivery.addTransferRecords(record.toBuilder()
-                    .clearRestrictions()
-                    .setDevice(DeviceRecord.newBuilder()
-                            .setDeviceId(record.getDevice().getDeviceId())));
-        }
-        replica.appendEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
+        if (result.getLastLocalActionSequence() > 0) { supervisor.mergeLocalActions(); }
+List<TransferRecord> records = result.getTransferRecordsList();
+delivery.addAllTransferRecords(replica.readState(state -> state.getMessages().reduceTransferRecords(records)));
+replica.appendEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
     }
 }

@@ -69,14 +69,13 @@ final class CenterRecovery {
     }
 
     void mergeCells(Map<String, RegionStateMachine> states) {
-        // A cell that has not finished a rebuild holds only part of the registry, or an old one.
-        List<Cell> cells = states.entrySet().stream()
-                .filter(entry -> entry.getValue().isDispatchEnabled())
-                .map(entry -> describeCell(entry.getKey(), entry.getValue()))
+        List<Cell> allCells = states.entrySet().stream().map(entry -> describeCell(entry.getKey(), entry.getValue()))
                 .sorted(Comparator.comparingLong(
                         cell -> cell.state().getHeader().getLastCenterSequence()))
                 .toList();
-        raiseCounters(states.values());
+        // A cell that has not finished a rebuild holds only part of the registry, or an old one.
+List<Cell> cells = allCells.stream().filter(cell -> cell.state().isDispatchEnabled()).toList();
+raiseCounters(states.values());
         for (Cell cell : cells) {
             mergeIdentity(cell);
             if (cell.isAhead()) {
@@ -86,8 +85,8 @@ final class CenterRecovery {
         mergeDevices(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::sendMissingDevices);
         cells.forEach(cell -> raiseEpoch(cell.region()));
-        mergeRestrictions(cells);
-        cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
+        mergeRestrictions(allCells);
+cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
         cells.forEach(this::mergeClosedEvents);
         skipLostResultVersions();
@@ -220,17 +219,14 @@ final class CenterRecovery {
     /** Takes the union of the restrictions, and then of the removals, which are final wherever they were applied. */
     private void mergeRestrictions(List<Cell> cells) {
         RestrictionTable restrictions = center.getRestrictions();
-        Map<String, Restriction.Builder> unknown = new LinkedHashMap<>();
-        cells.stream()
-                .flatMap(cell -> cell.parts().stream()
-                        .flatMap(part -> streamRestrictions(part, cell.state().getRegistry())))
-                .filter(restriction -> restrictions
-                        .findRestriction(restriction.getRestrictionId())
-                        .isEmpty())
-                .forEach(restriction -> unknown.computeIfAbsent(
-                                restriction.getRestrictionId(), _ -> Restriction.newBuilder())
-                        .mergeFrom(restriction));
-        for (Restriction.Builder restriction : unknown.values()) {
+        Map<String, Restriction.Builder> unions = new LinkedHashMap<>();
+cells.stream().flatMap(cell -> cell.parts().stream().flatMap(part -> streamRestrictions(part, cell.state().getRegistry())))
+.forEach(restriction -> unions.computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder()).mergeFrom(restriction));
+for (Restriction.Builder restriction : unions.values()) {
+if (restrictions.findRestriction(restriction.getRestrictionId()).isPresent()) {
+restrictions.extendRestriction(restriction.getRestrictionId(), restriction.getDeviceIdsList());
+continue;
+}
             Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
             Set<String> homeIds = new LinkedHashSet<>(restriction.getHomeIdsList());
             restrictions.mergeRestriction(RestrictionRecord.newBuilder()
@@ -241,16 +237,11 @@ final class CenterRecovery {
                             .addAllHomeIds(homeIds))
                     .setPrincipal(PRINCIPAL)
                     .setSite(CenterState.CENTER_SITE)
-                    .setCreatedMillis(nowMillis));
+                    .setCreatedMillis(nowMillis), List.of());
         }
         cells.stream()
                 .flatMap(cell -> cell.parts().stream())
-                .map(SnapshotPart::getRemovedRestrictionId)
-                .filter(id -> restrictions
-                        .findRestriction(id)
-                        .filter(record -> !record.getIsRemoved())
-                        .isPresent())
-                .forEach(id -> restrictions.removeRestriction("", id));
+                .filter(SnapshotPart::hasRemovedRestrictionId).forEach(part -> restrictions.recoverRemoval(part.getRemovedRestrictionId()));
     }
 
     /** Streams a stored restriction with its devices, or those that a released device took along. */
@@ -260,7 +251,7 @@ final class CenterRecovery {
             for (int deviceIndex : Bitmaps.decodeBitmap(part.getRestriction().getDevices())) {
                 restriction.addDeviceIds(registry.getDeviceId(deviceIndex));
             }
-            return Stream.of(restriction.build());
+            return Stream.of(restriction.addAllDeviceIds(restriction.getUnownedDeviceIdsList()).clearUnownedDeviceIds().build());
         }
         TransferRecord transfer = part.getOwnership().getTransferRecord();
         return transfer.getRestrictionsList().stream()

@@ -50,8 +50,14 @@ public final class CenterState {
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
     private final PolicyTable policies = new PolicyTable(cells, outbox);
-    private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox, events);
-    private final Enrollment enrollment = new Enrollment(directory, cells, outbox, restrictions);
+    private final RestrictionCoverage coverage = new RestrictionCoverage(directory);
+private final RegistryMessages messages = new RegistryMessages(directory, coverage);
+
+/** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
+private int entryVersion = FORMAT.currentVersion();
+
+private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
+private final Enrollment enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
 
     public CenterState(CenterExtension extension) {
         this.extension = extension;
@@ -93,15 +99,13 @@ public final class CenterState {
         return Optional.ofNullable(decisions.get(requestId));
     }
 
-    /** Builds the message that delivers {@code item}. For enrolled devices it reads only the directory. */
-    public RegistryChange createChange(OutboxItem item) {
-        return enrollment.createChange(item);
-    }
+    public RegistryMessages getMessages() { return messages; }
 
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
         FORMAT.checkVersion(entry.getFormatVersion());
-        entry.getRegionsList().forEach(this::addRegion);
+        entryVersion = entry.getFormatVersion();
+entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
         switch (entry.getContentCase()) {
             case REQUEST -> {
@@ -117,7 +121,7 @@ public final class CenterState {
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
-            case MERGE_LOCAL_ACTION -> mergeLocalAction(entry.getMergeLocalAction());
+            case MERGE_LOCAL_ACTION -> new LocalActionMerger(this, entryVersion).mergeAction(entry.getMergeLocalAction());
             case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
         }
@@ -165,7 +169,7 @@ public final class CenterState {
             case DEPARTED_DEVICES -> enrollment.putDepartedDevices(record.getDepartedDevices());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
-            case RESTRICTION -> restrictions.putRestriction(record.getRestriction());
+            case RESTRICTION -> coverage.putRecord(record.getRestriction());
             case PROGRAM -> policies.putProgram(record.getProgram());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
@@ -184,7 +188,8 @@ public final class CenterState {
      * @param nowMillis the present time, from which the new epochs, sequences and result versions derive
      */
     public void recoverFromCells(Map<String, RegionStateMachine> cellStates, long nowMillis, String auditDetail) {
-        cellStates.keySet().forEach(this::addRegion);
+        entryVersion = FORMAT.currentVersion();
+cellStates.keySet().forEach(this::addRegion);
         new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates);
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setSequence(nowMillis)
@@ -316,51 +321,7 @@ public final class CenterState {
         }
     }
 
-    private void mergeLocalAction(MergeLocalAction merge) {
-        String region = merge.getCell().getRegion();
-        CellRecord cell = cells.getCell(region);
-        LocalAuditRecord record = merge.getRecord();
-        if (!cells.isCurrentCell(region, merge.getCell().getCellId())
-                || record.getSequence() != cell.getLocalActionSequence() + 1) {
-            return;
-        }
-        cells.putCell(
-                cell.toBuilder().setLocalActionSequence(record.getSequence()).build());
-        LocalAction action = record.getAction();
-        AuditRecord.Builder audit = AuditRecord.newBuilder()
-                .setTimeMillis(record.getTimeMillis())
-                .setSite(region)
-                .setPrincipal(action.getPrincipal())
-                .setRequestId(action.getRequestId());
-        switch (action.getActionCase()) {
-            case CANCEL -> {
-                action.getCancel().getEventIdsList().forEach(eventId -> events.recordLocalCancel(eventId, region));
-                audit.setAction("cancel_event")
-                        .setDetail(String.join(" ", action.getCancel().getEventIdsList()));
-            }
-            case ADD_RESTRICTION -> {
-                Restriction restriction = action.getAddRestriction();
-                restrictions.mergeRestriction(
-                        createRestrictionRecord(restriction, action.getPrincipal(), region, record.getTimeMillis()));
-                audit.setAction("add_exemption").setDetail(restriction.getRestrictionId());
-            }
-            case REMOVE_RESTRICTIONS -> {
-                List<String> restrictionIds = action.getRemoveRestrictions().getRestrictionIdsList();
-                restrictionIds.forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
-                audit.setAction("remove_exemption").setDetail(String.join(" ", restrictionIds));
-            }
-            case RECORDED_ACTION ->
-                audit.setAction(action.getRecordedAction().getName())
-                        .setDetail(action.getRecordedAction().getDetail());
-            case ACTION_NOT_SET -> audit.setAction("unknown");
-        }
-        // A cell that was restored from a backup lists the actions of its predecessor again.
-        if (!auditLog.containsAction(audit)) {
-            auditLog.appendRecord(audit);
-        }
-    }
-
-    private static RestrictionRecord.Builder createRestrictionRecord(
+    static RestrictionRecord.Builder createRestrictionRecord(
             Restriction restriction, String principal, String site, long createdMillis) {
         return RestrictionRecord.newBuilder()
                 .setRestriction(restriction)

@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.DeviceIdTable;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -89,7 +90,23 @@ public final class DeviceDirectory {
                 : location.destinationRegion();
     }
 
-    /** Scans for the devices whose home, substation or feeder is one of {@code names}. */
+    /** Returns the indexes of the devices of {@code homeIds}, removed ones included, without a scan. */
+public RoaringBitmap findHomeDevices(Collection<String> homeIds) { return table.findHomeDevices(homeIds); }
+
+/** Returns the indexes of those of {@code deviceIds} that are in the directory. */
+public RoaringBitmap findDevices(Collection<String> deviceIds) {
+return RoaringBitmap.bitmapOf(deviceIds.stream().mapToInt(this::findDeviceIndex).filter(index -> index != DeviceIdTable.NOT_FOUND).sorted().toArray());
+}
+
+public String getHomeId(int index) { return records.getHomeId(index); }
+
+List<String> listUnknownIds(List<String> deviceIds) {
+return deviceIds.stream().filter(deviceId -> findDeviceIndex(deviceId) == DeviceIdTable.NOT_FOUND).toList();
+}
+
+List<String> listDeviceIds(RoaringBitmap indexes) { return indexes.stream().mapToObj(this::getDeviceId).toList(); }
+
+/** Finds the devices whose home, substation or feeder is one of {@code names}. */
     public LabelMatch matchLabels(DeviceField field, Collection<String> names) {
         Set<String> regions = new TreeSet<>();
         var matchedValues = new RoaringBitmap();

@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import java.util.function.IntSupplier;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -45,17 +47,20 @@ final class Enrollment {
     private final DeviceDirectory directory;
     private final CellTable cells;
     private final Outbox outbox;
-    private final RestrictionTable restrictions;
+    private final RestrictionCoverage coverage;
+private final IntSupplier entryVersion;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
     /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
-    Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionTable restrictions) {
+    /** @param entryVersion the format version of the entry that is being applied */
+Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionCoverage coverage, IntSupplier entryVersion) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
-        this.restrictions = restrictions;
+        this.coverage = coverage;
+this.entryVersion = entryVersion;
     }
 
     /** Skips devices that belong to another region, and then returns a refusal that names them. */
@@ -64,10 +69,11 @@ final class Enrollment {
         var enrolled = new RoaringBitmap();
         List<TransferRecord> returning = new ArrayList<>();
         List<String> skippedIds = new ArrayList<>();
+Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
         for (DeviceRecord device : batch.getDevicesList()) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {
-                enrolled.add(directory.addDevice(
+                enrolled.add(addDevice(
                         device.getKeyGeneration() < batch.getMinKeyGeneration()
                                 ? device.toBuilder()
                                         .setKeyGeneration(batch.getMinKeyGeneration())
@@ -81,7 +87,8 @@ final class Enrollment {
                 skippedIds.add(device.getDeviceId());
                 continue;
             }
-            directory.updateAttributes(index, device);
+            earlierRecords.put(index, directory.getRecord(index));
+directory.updateAttributes(index, device);
             switch (directory.getOwnership(index)) {
                 case DEVICE_OWNERSHIP_RELEASING ->
                     directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);
@@ -90,7 +97,8 @@ final class Enrollment {
                 default -> enrolled.add(index);
             }
         }
-        sendEnrollment(region, batch.getRequestId(), enrolled);
+        preserveEarlierRecords(earlierRecords);
+sendEnrollment(region, batch.getRequestId(), enrolled);
         sendAdoption(region, batch.getRequestId(), returning);
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
@@ -136,6 +144,7 @@ final class Enrollment {
         Map<String, TransferRecord> recordsById = new HashMap<>();
         transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
         Map<String, List<TransferRecord>> recordsByDestination = new TreeMap<>();
+Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
         for (String deviceId : item.getChange().getReleaseDevices().getDeviceIdsList()) {
             // A cell that was rebuilt before the release has no record of the device.
             TransferRecord record = recordsById.computeIfAbsent(
@@ -145,8 +154,9 @@ final class Enrollment {
                             .setEpoch(cells.getLastEpoch())
                             .setTransferMillis(nowMillis)
                             .build());
-            record = record.toBuilder().setSourceRegion(item.getRegion()).build();
             int index = directory.findDeviceIndex(deviceId);
+record.getRestrictionsList().forEach(restriction -> coveredByRestrictionId.computeIfAbsent(restriction.getRestrictionId(), _ -> new RoaringBitmap()).add(index));
+record = record.toBuilder().setSourceRegion(item.getRegion()).clearRestrictions().build();
             String destination = directory.getFinalRegion(index);
             if (destination.isEmpty()) {
                 directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_REMOVED, "");
@@ -157,7 +167,8 @@ final class Enrollment {
                         .add(record);
             }
         }
-        recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
+        coveredByRestrictionId.forEach(coverage::retainDevices);
+recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
     }
 
     Decision rotateKeys(String requestId, RotateKeys request) {
@@ -191,10 +202,14 @@ final class Enrollment {
     int recoverDevice(DeviceRecord device, String region) {
         int index = directory.findDeviceIndex(device.getDeviceId());
         if (index == DeviceIdTable.NOT_FOUND) {
-            return directory.addDevice(device, region);
+            return addDevice(device, region);
         }
-        directory.updateAttributes(index, device);
-        directory.setOwner(index, region);
+        DeviceRecord earlier = directory.getRecord(index);
+if (!earlier.equals(device)) {
+directory.updateAttributes(index, device);
+preserveEarlierRecords(Map.of(index, earlier));
+}
+directory.setOwner(index, region);
         removedDevices.remove(device.getDeviceId());
         return index;
     }
@@ -220,37 +235,7 @@ final class Enrollment {
         }
     }
 
-    /** Builds the message for {@code item} from the newest records and restrictions. */
-    RegistryChange createChange(OutboxItem item) {
-        RegistryChange.Builder change = item.getChange().toBuilder()
-                .setCenterSequence(item.getSequence())
-                .setFence(cells.getFence(item.getRegion()));
-        if (item.hasEnrolledDevices()) {
-            EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
-            for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
-                enrollment.addDevices(directory.getRecord(index));
-            }
-        } else if (item.hasRedirectedDevices()) {
-            RedirectDevices.Builder redirects = change.getRedirectDevicesBuilder();
-            for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
-                String destination = directory.getFinalRegion(index);
-                if (!destination.isEmpty() && !destination.equals(item.getRegion())) {
-                    redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination);
-                }
-            }
-        } else if (item.hasAdoption()) {
-            Map<Integer, TransferRecord.Builder> transfers = new LinkedHashMap<>();
-            for (TransferRecord record : item.getAdoption().getRecordsList()) {
-                int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
-                transfers.put(index, record.toBuilder().setDevice(directory.getRecord(index)));
-            }
-            restrictions.attachRestrictions(transfers);
-            AdoptDevices.Builder adoption =
-                    change.getAdoptDevicesBuilder().setEpoch(item.getAdoption().getEpoch());
-            transfers.values().forEach(adoption::addRecords);
-        }
-        return change.build();
-    }
+    
 
     List<TransferRecord> listRemovedDevices() {
         return List.copyOf(removedDevices.values());
@@ -273,7 +258,21 @@ final class Enrollment {
         departedDevices.put(group.getRegion(), Bitmaps.decodeBitmap(group.getDevices()));
     }
 
-    private RoaringBitmap getDepartedDevices(String region) {
+    private int addDevice(DeviceRecord device, String region) {
+int index = directory.addDevice(device, region);
+coverage.coverNewDevice(device.getDeviceId(), index);
+return index;
+}
+
+/** A change of a record alters neither the restrictions that cover the device, nor an item committed before it. */
+private void preserveEarlierRecords(Map<Integer, DeviceRecord> earlierRecords) {
+if (entryVersion.getAsInt() > 1 && !earlierRecords.isEmpty()) {
+coverage.retainHomeCoverage(earlierRecords);
+outbox.preserveRecords(earlierRecords);
+}
+}
+
+private RoaringBitmap getDepartedDevices(String region) {
         return departedDevices.computeIfAbsent(region, _ -> new RoaringBitmap());
     }
 
@@ -300,10 +299,12 @@ final class Enrollment {
         if (records.isEmpty()) {
             return;
         }
-        records.forEach(record ->
-                directory.setOwner(directory.findDeviceIndex(record.getDevice().getDeviceId()), region));
-        AdoptDevices.Builder adoption =
-                AdoptDevices.newBuilder().setEpoch(cells.drawEpoch()).addAllRecords(records);
+        AdoptDevices.Builder adoption = AdoptDevices.newBuilder().setEpoch(cells.drawEpoch());
+for (TransferRecord record : records) {
+int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
+directory.setOwner(index, region);
+adoption.addRecords(entryVersion.getAsInt() > 1 ? record.toBuilder().setDevice(directory.getRecord(index)).build() : record);
+}
         outbox.addItem(region, requestId, OutboxItem.newBuilder().setAdoption(adoption));
     }
 

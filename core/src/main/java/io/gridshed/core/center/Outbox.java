@@ -1,5 +1,13 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.DeviceRecord;
+import org.roaringbitmap.RoaringBitmap;
+import java.util.stream.Stream;
+import io.gridshed.core.region.proto.EnrollDevices;
+import static java.util.Objects.requireNonNull;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.region.proto.RegistryChange;
 import java.util.Collection;
@@ -74,7 +82,30 @@ public final class Outbox {
         return last;
     }
 
-    void removeItems(String region, Predicate<OutboxItem> filter) {
+    /** Makes the undelivered enrollments of devices that have just changed keep {@code earlierRecords}, by directory index. */
+void preserveRecords(Map<Integer, DeviceRecord> earlierRecords) {
+var changed = new RoaringBitmap();
+earlierRecords.keySet().forEach(changed::add);
+itemsByRegion.values().forEach(items -> items.replaceAll((_, item) -> {
+RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
+if (!RoaringBitmap.intersects(enrolled, changed)) { return item; }
+EnrollDevices.Builder preserved = EnrollDevices.newBuilder();
+RoaringBitmap.and(enrolled, changed).forEach((int index) -> preserved.addDevices(requireNonNull(earlierRecords.get(index))));
+return item.toBuilder().setEnrolledDevices(Bitmaps.encodeBitmap(RoaringBitmap.andNot(enrolled, changed)))
+.setCommittedRecords(item.getCommittedRecords().concat(preserved.build().toByteString())).build();
+}));
+}
+
+/** Streams the records that the region has yet to confirm, and that may differ from those of the directory. */
+Stream<DeviceRecord> streamStoredRecords(String region) {
+return getItems(region).values().stream().flatMap(item -> Stream.concat(listCommittedRecords(item).stream(), item.getAdoption().getRecordsList().stream().map(TransferRecord::getDevice)));
+}
+
+static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
+return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArray(), "committed_records").getDevicesList();
+}
+
+void removeItems(String region, Predicate<OutboxItem> filter) {
         getItems(region).values().removeIf(filter);
     }
 

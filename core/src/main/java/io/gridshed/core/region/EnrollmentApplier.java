@@ -61,7 +61,7 @@ final class EnrollmentApplier {
         updates.forEach(data.devices::setRecord);
         int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);
-        extendHomeRestrictions(reassigned);
+        data.restrictions.coverDevices(reassigned, data.registry);
         data.devices.publishDevices();
         return result.setAddedCount(deviceCount - firstNewIndex)
                 .setUpdatedCount(updates.size())
@@ -156,7 +156,7 @@ final class EnrollmentApplier {
             }
         }
         devicesByRestriction.forEach(data.restrictions::addRestriction);
-        extendHomeRestrictions(adopted);
+        data.restrictions.coverDevices(adopted, data.registry);
         // Not an enrollment: a curtailment from the previous owner may still be in transit.
         data.shadows.commandDevices(
                 adopted, context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
@@ -197,32 +197,6 @@ final class EnrollmentApplier {
                 .addSourceRegions(record.getSourceRegion())
                 .addBoundaryMillis(record.getTransferMillis())
                 .build());
-    }
-
-    /** Adds each of {@code devices}, none of which is assigned, to the restrictions that name its home. */
-    private void extendHomeRestrictions(RoaringBitmap devices) {
-        Map<Integer, RoaringBitmap> devicesByHome = new HashMap<>();
-        for (ActiveRestriction active : data.restrictions.getRestrictions()) {
-            if (active.restriction().getHomeIdsCount() == 0) {
-                continue;
-            }
-            if (devicesByHome.isEmpty()) {
-                devices.forEach((int deviceIndex) -> devicesByHome
-                        .computeIfAbsent(data.devices.getValue(DeviceField.HOME, deviceIndex), _ -> new RoaringBitmap())
-                        .add(deviceIndex));
-            }
-            var covered = new RoaringBitmap();
-            for (int home : data.devices.findNameValues(
-                    DeviceField.HOME, active.restriction().getHomeIdsList())) {
-                RoaringBitmap homeDevices = devicesByHome.get(home);
-                if (homeDevices != null) {
-                    covered.or(homeDevices);
-                }
-            }
-            if (!covered.isEmpty()) {
-                data.restrictions.addRestriction(active.getSummary(), covered);
-            }
-        }
     }
 
     /** Returns the fields on which a curtailment or its eligibility depends. */

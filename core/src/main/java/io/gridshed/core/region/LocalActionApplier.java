@@ -1,5 +1,7 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
@@ -16,9 +18,11 @@ import java.util.Set;
 final class LocalActionApplier {
     private final RegionData data;
     private final EntryContext context;
+private final int formatVersion;
 
-    LocalActionApplier(RegionData data, EntryContext context) {
-        this.data = data;
+    LocalActionApplier(RegionData data, EntryContext context, int formatVersion) {
+this.formatVersion = formatVersion;
+this.data = data;
         this.context = context;
     }
 
@@ -41,18 +45,26 @@ final class LocalActionApplier {
     }
 
     private LocalAuditRecord applyNewAction(LocalAction action) {
-        LocalAction.Builder recorded = action.toBuilder();
+        LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder().setTimeMillis(context.timeMillis()).setAction(action);
         switch (action.getActionCase()) {
-            case CANCEL -> recorded.setCancel(cancelEvents(action.getCancel()));
-            case ADD_RESTRICTION -> new RestrictionApplier(data, context).addRestriction(action.getAddRestriction());
+            case CANCEL -> record.getActionBuilder().setCancel(cancelEvents(action.getCancel()));
+            case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         action.getRemoveRestrictions().getRestrictionIdsList());
             case RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
-        return data.auditLog.appendAction(recorded.build(), context.timeMillis());
-    }
+        return data.auditLog.appendRecord(record);
+}
+
+/** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
+private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
+new RestrictionApplier(data, context).addRestriction(restriction);
+if (formatVersion > 1) {
+for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) { record.addDeviceIds(data.registry.getDeviceId(deviceIndex)); }
+}
+}
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */
     private LocalCancel cancelEvents(LocalCancel cancel) {

@@ -41,11 +41,8 @@ final class LocalAuditLog {
         return Optional.ofNullable(recordsByRequestId.get(requestId));
     }
 
-    LocalAuditRecord appendAction(LocalAction action, long timeMillis) {
-        LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
-                .setSequence(getLastSequence() + 1)
-                .setTimeMillis(timeMillis)
-                .setAction(action)
+    LocalAuditRecord appendRecord(LocalAuditRecord.Builder record) {
+record.setSequence(getLastSequence() + 1)
                 .setPreviousHash(
                         records.isEmpty()
                                 ? ByteString.EMPTY

@@ -63,7 +63,8 @@ public final class RegionStateMachine implements RegionState {
         checkState(
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
         ControlResult result = checkAndApply(logIndex, entry);
-        ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
+        data.restrictions.refreshIndexes();
+ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
         data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
         notifyListeners(data.shadows.drainChangedDevices(), changedEvents);
         return result;
@@ -228,8 +229,8 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.getRestrictions().stream().map(ActiveRestriction::getSummary);
     }
 
-    /** Returns a new bitmap of the owned devices of these homes. This scans the registry. */
-    public RoaringBitmap findHomeDevices(List<String> homeIds) {
+    /** Returns a new bitmap of the owned devices of these homes. */
+public RoaringBitmap findHomeDevices(List<String> homeIds) {
         return data.devices.findDevicesByName(DeviceField.HOME, homeIds);
     }
 
@@ -299,7 +300,7 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
-            case LOCAL_ACTION -> new LocalActionApplier(data, context).applyAction(entry.getLocalAction());
+            case LOCAL_ACTION -> new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };

@@ -24,6 +24,10 @@ final class RegistryChangeApplier {
     }
 
     ControlResult applyChange(RegistryChange change) {
+return applyOnce(change).toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence()).build();
+}
+
+private ControlResult applyOnce(RegistryChange change) {
         if (change.getCenterSequence() <= data.header.getLastCenterSequence()) {
             ControlResult.Builder result = context.createResult();
             new EnrollmentApplier(data, context).addTransferRecords(change.getReleaseDevices(), result);

@@ -1,5 +1,10 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.Sets;
+import io.gridshed.core.device.DeviceRegistry;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
@@ -24,9 +29,9 @@ import org.roaringbitmap.RoaringBitmap;
 final class RestrictionStore {
     /** @param restriction has its homes, but no device identifiers */
     record ActiveRestriction(Restriction restriction, RoaringBitmap devices) {
-        /** Returns the restriction without its homes. */
+        /** Returns the restriction without its lists. */
         Restriction getSummary() {
-            return restriction.toBuilder().clearHomeIds().build();
+            return restriction.toBuilder().clearHomeIds().clearUnownedDeviceIds().build();
         }
     }
 
@@ -42,7 +47,10 @@ final class RestrictionStore {
     private final Map<String, ActiveRestriction> restrictions = new ConcurrentSkipListMap<>();
     private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
     private final Set<String> removedIds = new LinkedHashSet<>();
-    private final EventStore events;
+    private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
+private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
+private final EventStore events;
+private boolean areIndexesStale;
     private volatile long earliestEndMillis = Long.MAX_VALUE;
 
     RestrictionStore(EventStore events) {
@@ -85,11 +93,9 @@ final class RestrictionStore {
         Restriction merged = previous.restriction().toBuilder()
                 .clearDeviceIds()
                 .clearHomeIds()
-                .addAllHomeIds(ImmutableSet.<String>builder()
-                        .addAll(previous.restriction().getHomeIdsList())
-                        .addAll(added.getHomeIdsList())
-                        .build())
-                .build();
+                .addAllHomeIds(uniteIds(previous.restriction().getHomeIdsList(), added.getHomeIdsList()))
+.clearUnownedDeviceIds().addAllUnownedDeviceIds(uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList())).build();
+indexLists(added);
         restrictions.put(
                 restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
         Effect effect = Effect.fromRestriction(merged);
@@ -98,11 +104,22 @@ final class RestrictionStore {
         return Optional.of(merged);
     }
 
-    /** Removes restrictions for good, also those that have not arrived yet. */
+    /** Adds each of {@code devices} to the restrictions that name it or its home. */
+void coverDevices(RoaringBitmap devices, DeviceRegistry registry) {
+refreshIndexes();
+if (idsByHome.isEmpty() && idsByUnownedDevice.isEmpty()) { return; }
+Map<String, RoaringBitmap> devicesById = new HashMap<>();
+for (int deviceIndex : devices) {
+Sets.union(idsByHome.get(registry.getHomeId(deviceIndex)), idsByUnownedDevice.get(registry.getDeviceId(deviceIndex))).forEach(id -> devicesById.computeIfAbsent(id, _ -> new RoaringBitmap()).add(deviceIndex));
+}
+devicesById.forEach((id, covered) -> addRestriction(requireNonNull(restrictions.get(id)).getSummary(), covered));
+}
+
+/** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
         removedIds.addAll(restrictionIds);
         restrictionIds.forEach(restrictions::remove);
-        rebuildIndexes();
+areIndexesStale = true;
     }
 
     /** Drops devices that left the region. Their restrictions travel in their transfer records. */
@@ -110,7 +127,7 @@ final class RestrictionStore {
         restrictions.replaceAll((_, active) -> RoaringBitmap.intersects(active.devices(), removedDevices)
                 ? new ActiveRestriction(active.restriction(), RoaringBitmap.andNot(active.devices(), removedDevices))
                 : active);
-        rebuildIndexes();
+areIndexesStale = true;
     }
 
     boolean isEndDue(long timeMillis) {
@@ -149,20 +166,34 @@ final class RestrictionStore {
                 new ActiveRestriction(stored.getRestriction(), Bitmaps.decodeBitmap(stored.getDevices())));
     }
 
-    void rebuildIndexes() {
+    /** Call this after each entry. Until then, the indexes still include what the entry has removed. */
+void refreshIndexes() { if (areIndexesStale) { rebuildIndexes(); } }
+
+void rebuildIndexes() {
+areIndexesStale = false;
+idsByHome.clear();
+idsByUnownedDevice.clear();
         Map<Effect, RoaringBitmap> rebuilt = new HashMap<>();
         long endMillis = Long.MAX_VALUE;
         for (ActiveRestriction active : restrictions.values()) {
             rebuilt.computeIfAbsent(Effect.fromRestriction(active.restriction()), _ -> new RoaringBitmap())
                     .or(active.devices());
             endMillis = Math.min(endMillis, getEndMillis(active.restriction()));
+indexLists(active.restriction());
         }
         devicesByEffect.putAll(rebuilt);
         devicesByEffect.keySet().retainAll(rebuilt.keySet());
         earliestEndMillis = endMillis;
     }
 
-    private static long getEndMillis(Restriction restriction) {
+    private void indexLists(Restriction restriction) {
+restriction.getHomeIdsList().forEach(homeId -> idsByHome.put(homeId, restriction.getRestrictionId()));
+restriction.getUnownedDeviceIdsList().forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
+}
+
+private static Set<String> uniteIds(List<String> first, List<String> second) { return ImmutableSet.<String>builder().addAll(first).addAll(second).build(); }
+
+private static long getEndMillis(Restriction restriction) {
         return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();
     }
 }

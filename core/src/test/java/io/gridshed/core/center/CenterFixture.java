@@ -113,15 +113,16 @@ final class CenterFixture {
                 .setRegion(region)
                 .setCellId(getCell(region).getHeader().getCellId())
                 .setSequence(item.get().getSequence());
-        for (TransferRecord record :
-                sendChange(region, state.createChange(item.get())).getTransferRecordsList()) {
-            delivery.addTransferRecords(record.toBuilder().clearRestrictions());
-        }
+        ControlResult result = sendChange(region, createMessage(item.get()));
+mergeLocalActions(region);
+delivery.addAllTransferRecords(state.getMessages().reduceTransferRecords(result.getTransferRecordsList()));
         applyEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
         return true;
     }
 
-    void deliverAllItems() {
+    RegistryChange createMessage(OutboxItem item) { return state.getMessages().createMessage(List.of(item), state.getCells().getFence(item.getRegion())); }
+
+void deliverAllItems() {
         while (REGIONS.stream().anyMatch(this::deliverNextItem)) {
             nowMillis++;
         }

@@ -54,7 +54,7 @@ class EventReconciliationTest {
     @Test
     void rejectsARegistryChangeThatWouldMakeARebuiltCellSkipEarlierOnes() {
         center.importDevices("north", "", "d1");
-        RegistryChange delayed = center.state.createChange(
+        RegistryChange delayed = center.createMessage(
                 center.state.getOutbox().findNextItem("north", 0).orElseThrow());
         center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "second-cell")));
         center.sendEpoch("north");
