@@ -1,5 +1,7 @@
 package io.gridshed.center;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.Executors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -261,6 +263,25 @@ class ReconciliationTest {
     }
 
     @Test
+void deliversAQueueOfRestrictionsInOneMessageWhileNoneIsInEffect(@TempDir Path snapshotDirectory) throws IOException {
+List<String> deviceIds = IntStream.range(0, 600).mapToObj(number -> "d" + number).toList();
+byte[] file = deviceIds.stream().map(deviceId -> deviceId + ",north,battery,5\n").collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", "")).getBytes(UTF_8);
+services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+north.exemptionsInEffect = new CompletableFuture<>();
+reconciler.close();
+try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+deviceIds.forEach(deviceId -> executor.execute(() -> exemptDevice(shortTimeoutServices, deviceId)));
+}
+
+var successor = new CenterStateMachine(new ResultVersionChains());
+startLeader(successor, log.restoreInto(successor, snapshotDirectory));
+
+waitUntil().until(() -> north.messageSizes.contains(deviceIds.size()));
+north.exemptionsInEffect.complete(null);
+assertThat(exemptDevice(services, "d599")).isEqualTo(Outcome.ACKNOWLEDGED);
+}
+
+@Test
     void deliversNothingOfTheWarmUpEvent() throws IOException {
         WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
         createEvent();

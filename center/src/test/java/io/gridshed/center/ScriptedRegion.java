@@ -26,7 +26,8 @@ import java.util.function.Supplier;
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
-    final AtomicLong appliedIndex = new AtomicLong();
+    final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
+final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
@@ -76,12 +77,14 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(observer, () -> {
-            synchronized (this) {
-                if (change.getCenterSequence() > getLastSequence()) {
-                    appliedChanges.add(change);
-                }
-            }
-            if (change.hasAddRestriction()) {
+            List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
+synchronized (this) {
+if (change.getCenterSequence() > getLastSequence()) {
+messageSizes.add(changes.size());
+appliedChanges.addAll(changes.stream().filter(part -> part.getCenterSequence() > getLastSequence()).toList());
+}
+}
+if (changes.stream().anyMatch(RegistryChange::hasAddRestriction)) {
                 exemptionsInEffect.join();
             }
             return ControlResult.getDefaultInstance();

@@ -1,5 +1,7 @@
 package io.gridshed.center.log;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import io.gridshed.api.task.TimedWaiter;
@@ -32,7 +34,11 @@ public final class CenterStateMachine implements StateMachine {
     private final CenterExtension extension;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
-    private final TimedWaiter waiter;
+    
+/** Thousands of requests may wait at once, so each wakes only when one of its own outbox items is confirmed. */
+private final SetMultimap<String, Condition> conditionsByRequestId = LinkedHashMultimap.create();
+
+private final TimedWaiter waiter;
     private CenterState state;
 
     public CenterStateMachine(CenterExtension extension) {
@@ -42,7 +48,7 @@ public final class CenterStateMachine implements StateMachine {
     public CenterStateMachine(CenterExtension extension, TimedWaiter waiter) {
         this.extension = extension;
         this.waiter = waiter;
-        state = new CenterState(extension);
+        state = createState();
     }
 
     @Override
@@ -69,7 +75,7 @@ public final class CenterStateMachine implements StateMachine {
 
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
-        var restored = new CenterState(extension);
+        var restored = createState();
         Path file = directory.resolve(SNAPSHOT_FILE_NAME);
         try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             SnapshotRecord record;
@@ -81,7 +87,11 @@ public final class CenterStateMachine implements StateMachine {
                 restored.restoreRecord(record);
             } while (!record.hasExtension());
         }
-        readState(_ -> state = restored);
+        readState(_ -> {
+conditionsByRequestId.values().forEach(Condition::signalAll);
+state = restored;
+return restored;
+});
         signalChange();
     }
 
@@ -101,6 +111,22 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     boolean awaitCondition(Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
+return awaitSignalledCondition(changed, timeout, condition);
+}
+
+boolean awaitOutboxCondition(String requestId, Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
+Condition confirmed = lock.newCondition();
+readState(_ -> conditionsByRequestId.put(requestId, confirmed));
+try { return awaitSignalledCondition(confirmed, timeout, condition); } finally { readState(_ -> conditionsByRequestId.remove(requestId, confirmed)); }
+}
+
+private CenterState createState() {
+var created = new CenterState(extension);
+created.getOutbox().setConfirmationListener(requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));
+return created;
+}
+
+private boolean awaitSignalledCondition(Condition signal, Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
         long remainingNanos = timeout.toNanos();
         lock.lockInterruptibly();
         try {
@@ -108,7 +134,7 @@ public final class CenterStateMachine implements StateMachine {
                 if (remainingNanos <= 0) {
                     return false;
                 }
-                remainingNanos = waiter.awaitSignal(lock, changed, remainingNanos);
+                remainingNanos = waiter.awaitSignal(lock, signal, remainingNanos);
             }
             return true;
         } finally {

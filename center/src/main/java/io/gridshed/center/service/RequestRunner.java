@@ -1,5 +1,7 @@
 package io.gridshed.center.service;
 
+import java.util.function.Predicate;
+import io.gridshed.core.center.CenterState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -77,11 +79,8 @@ public final class RequestRunner {
 
     /** Waits until {@code decision} is in effect in every region that it concerns, or for {@code timeout}. */
     OperationResponse awaitDelivery(Decision decision, Duration timeout) {
-        replica.awaitCondition(
-                timeout,
-                state -> DeliveryProgress.computeProgress(decision, state)
-                        .pendingRegions()
-                        .isEmpty());
+        Predicate<CenterState> isDelivered = state -> DeliveryProgress.computeProgress(decision, state).pendingRegions().isEmpty();
+if (decision.getEventsCount() == 0) { replica.awaitOutboxCondition(decision.getRequestId(), timeout, isDelivered); } else { replica.awaitCondition(timeout, isDelivered); }
         DeliveryProgress progress = replica.readState(state -> DeliveryProgress.computeProgress(decision, state));
         List<String> pendingRegions = progress.pendingRegions();
         if (pendingRegions.isEmpty()

@@ -309,9 +309,7 @@ cellStates.keySet().forEach(this::addRegion);
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
             cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
-            outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence())
-                    .filter(item -> item.getChange().hasReleaseDevices())
-                    .ifPresent(item -> enrollment.completeRelease(item, delivery.getTransferRecordsList(), nowMillis));
+            enrollment.completeReleases(outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence()), delivery.getTransferRecordsList(), nowMillis);
         }
     }
 

@@ -41,8 +41,7 @@ import org.roaringbitmap.RoaringBitmap;
  * enrollment.
  */
 final class Enrollment {
-    /** Bounds one outbox item, so that the transfer records of a release fit in one log entry. */
-    private static final int MAX_ITEM_DEVICE_COUNT = 10_000;
+    
 
     private final DeviceDirectory directory;
     private final CellTable cells;
@@ -127,7 +126,7 @@ sendEnrollment(region, batch.getRequestId(), enrolled);
                 directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, destination);
                 getDepartedDevices(source).add(index);
             }
-            for (List<String> chunk : Lists.partition(sourceIds, MAX_ITEM_DEVICE_COUNT)) {
+            for (List<String> chunk : Lists.partition(sourceIds, Outbox.MAX_DEVICE_COUNT)) {
                 ReleaseDevices.Builder release =
                         ReleaseDevices.newBuilder().addAllDeviceIds(chunk).setDestinationRegion(destination);
                 outbox.addChange(source, requestId, RegistryChange.newBuilder().setReleaseDevices(release));
@@ -139,10 +138,14 @@ sendEnrollment(region, batch.getRequestId(), enrolled);
         return Decisions.acceptForRegions(regions);
     }
 
-    /** Takes the second step of a move or removal, after the source has confirmed {@code item}. */
-    void completeRelease(OutboxItem item, List<TransferRecord> transferRecords, long nowMillis) {
-        Map<String, TransferRecord> recordsById = new HashMap<>();
-        transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
+    /** Takes the second step of the moves and removals among {@code items}, which their source has confirmed. */
+void completeReleases(List<OutboxItem> items, List<TransferRecord> transferRecords, long nowMillis) {
+Map<String, TransferRecord> recordsById = new HashMap<>();
+transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
+items.stream().filter(item -> item.getChange().hasReleaseDevices()).forEach(item -> completeRelease(item, recordsById, nowMillis));
+}
+
+private void completeRelease(OutboxItem item, Map<String, TransferRecord> recordsById, long nowMillis) {
         Map<String, List<TransferRecord>> recordsByDestination = new TreeMap<>();
 Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
         for (String deviceId : item.getChange().getReleaseDevices().getDeviceIdsList()) {
@@ -231,7 +234,7 @@ directory.setOwner(index, region);
             }
         }
         if (!destination.isEmpty()) {
-            Lists.partition(reduced, MAX_ITEM_DEVICE_COUNT).forEach(chunk -> sendAdoption(destination, "", chunk));
+            Lists.partition(reduced, Outbox.MAX_DEVICE_COUNT).forEach(chunk -> sendAdoption(destination, "", chunk));
         }
     }
 
@@ -286,7 +289,7 @@ private RoaringBitmap getDepartedDevices(String region) {
         List<ByteString> chunks = new ArrayList<>();
         RoaringBitmap remaining = devices.clone();
         while (!remaining.isEmpty()) {
-            RoaringBitmap chunk = remaining.limit(MAX_ITEM_DEVICE_COUNT);
+            RoaringBitmap chunk = remaining.limit(Outbox.MAX_DEVICE_COUNT);
             remaining.andNot(chunk);
             chunk.runOptimize();
             chunks.add(Bitmaps.encodeBitmap(chunk));

@@ -1,5 +1,9 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -28,17 +32,45 @@ public final class Outbox {
     /** The sequence of the change that gives a new cell its epoch. It precedes every item, whenever it is sent. */
     public static final long SET_EPOCH_SEQUENCE = 1;
 
-    private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
-    private long lastSequence = SET_EPOCH_SEQUENCE;
+    /** Bounds an item and a batch, so that the transfer records of its releases fit in one log entry. */
+static final int MAX_DEVICE_COUNT = 10_000;
 
-    Outbox() {}
+/** What a device takes in a serialized list, for the size of a batch. */
+private static final int TYPICAL_DEVICE_BYTES = 32;
+
+private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
+    private final SetMultimap<String, ItemKey> keysByRequestId = LinkedHashMultimap.create();
+private Consumer<String> confirmationListener = _ -> {};
+private long lastSequence = SET_EPOCH_SEQUENCE;
+
+    private record ItemKey(String region, long sequence) {}
+
+Outbox() {}
+
+/** Sets what the apply thread calls with the request identifier of each item that leaves. */
+public void setConfirmationListener(Consumer<String> listener) { confirmationListener = listener; }
 
     /** Returns the first item of {@code region} with a sequence above {@code afterSequence}. */
     public Optional<OutboxItem> findNextItem(String region, long afterSequence) {
         return Optional.ofNullable(getItems(region).higherEntry(afterSequence)).map(Map.Entry::getValue);
     }
 
-    /** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
+    /** Returns the items of {@code region} that follow {@code afterSequence} and fit in one message. */
+public List<OutboxItem> listNextBatch(String region, long afterSequence) {
+List<OutboxItem> batch = new ArrayList<>();
+int deviceCount = 0;
+for (OutboxItem item : getItems(region).tailMap(afterSequence, false).values()) {
+deviceCount += Math.max(1, estimateDeviceCount(item));
+if (deviceCount > MAX_DEVICE_COUNT && !batch.isEmpty()) { break; }
+batch.add(item);
+}
+return batch;
+}
+
+/** Returns whether {@code item} is unconfirmed, and none of its devices has changed since it was read. */
+public boolean isCurrent(OutboxItem item) { return item.equals(getItems(item.getRegion()).get(item.getSequence())); }
+
+/** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
     public int countItems(Collection<String> regions, long maxSequence) {
         return regions.stream()
                 .mapToInt(region -> getItems(region).headMap(maxSequence, true).size())
@@ -48,12 +80,11 @@ public final class Outbox {
     /** Returns the regions in which request {@code requestId} is not yet in effect. */
     public Set<String> findPendingRegions(String requestId) {
         Set<String> regions = new TreeSet<>();
-        for (OutboxItem item : listItems()) {
-            if (item.getRequestId().equals(requestId)) {
-                regions.add(item.getRegion());
-                regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
-            }
-        }
+        for (ItemKey key : keysByRequestId.get(requestId)) {
+OutboxItem item = requireNonNull(getItems(key.region()).get(key.sequence()));
+regions.add(item.getRegion());
+regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
+}
         regions.remove("");
         return regions;
     }
@@ -75,12 +106,12 @@ public final class Outbox {
         addItem(region, requestId, OutboxItem.newBuilder().setChange(change));
     }
 
-    /** Removes the items of {@code region} up to {@code sequence}, and returns the one with it, unless it has left. */
-    Optional<OutboxItem> removeItemsUpTo(String region, long sequence) {
-        Optional<OutboxItem> last = Optional.ofNullable(getItems(region).get(sequence));
-        getItems(region).headMap(sequence, true).clear();
-        return last;
-    }
+    /** Removes and returns the items of {@code region} up to {@code sequence}. */
+List<OutboxItem> removeItemsUpTo(String region, long sequence) {
+List<OutboxItem> items = List.copyOf(getItems(region).headMap(sequence, true).values());
+items.forEach(this::removeItem);
+return items;
+}
 
     /** Makes the undelivered enrollments of devices that have just changed keep {@code earlierRecords}, by directory index. */
 void preserveRecords(Map<Integer, DeviceRecord> earlierRecords) {
@@ -106,7 +137,7 @@ return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArr
 }
 
 void removeItems(String region, Predicate<OutboxItem> filter) {
-        getItems(region).values().removeIf(filter);
+        getItems(region).values().stream().filter(filter).toList().forEach(this::removeItem);
     }
 
     List<OutboxItem> listItems() {
@@ -117,13 +148,28 @@ void removeItems(String region, Predicate<OutboxItem> filter) {
 
     void putItem(OutboxItem item) {
         getItems(item.getRegion()).put(item.getSequence(), item);
+if (!item.getRequestId().isEmpty()) { keysByRequestId.put(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence())); }
     }
 
     void restoreLastSequence(long sequence) {
         lastSequence = sequence;
     }
 
-    private NavigableMap<Long, OutboxItem> getItems(String region) {
+    private void removeItem(OutboxItem item) {
+getItems(item.getRegion()).remove(item.getSequence());
+if (keysByRequestId.remove(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()))) { confirmationListener.accept(item.getRequestId()); }
+}
+
+private static int estimateDeviceCount(OutboxItem item) {
+return switch (item.getContentCase()) {
+case ENROLLED_DEVICES -> Bitmaps.decodeBitmap(item.getEnrolledDevices()).getCardinality() + item.getCommittedRecords().size() / TYPICAL_DEVICE_BYTES;
+case REDIRECTED_DEVICES -> Bitmaps.decodeBitmap(item.getRedirectedDevices()).getCardinality();
+case ADOPTION -> item.getAdoption().getRecordsCount();
+case CHANGE, CONTENT_NOT_SET -> Math.max(item.getChange().getReleaseDevices().getDeviceIdsCount(), item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
+};
+}
+
+private NavigableMap<Long, OutboxItem> getItems(String region) {
         return itemsByRegion.computeIfAbsent(region, _ -> new TreeMap<>());
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -24,7 +25,18 @@ final class RegistryChangeApplier {
     }
 
     ControlResult applyChange(RegistryChange change) {
-return applyOnce(change).toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence()).build();
+return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change)).toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence()).build();
+}
+
+private ControlResult applyBatch(RegistryBatch batch) {
+ControlResult.Builder result = context.createResult();
+for (RegistryChange change : batch.getChangesList()) {
+// An earlier change may have raised the epoch.
+ControlResult part = new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
+if (part.getRejection() != Rejection.REJECTION_NONE) { return part; }
+result.addAllTransferRecords(part.getTransferRecordsList());
+}
+return result.build();
 }
 
 private ControlResult applyOnce(RegistryChange change) {
@@ -73,7 +85,7 @@ private ControlResult applyOnce(RegistryChange change) {
                         change.getRemoveRestrictions().getRestrictionIdsList());
             case REVOKE_TOKENS ->
                 data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
-            case CHANGE_NOT_SET -> throw new IllegalStateException("An empty registry change passed validation");
+            case BATCH, CHANGE_NOT_SET -> throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
         }
         return result.build();
     }

@@ -105,15 +105,18 @@ final class CenterFixture {
 
     /** Delivers the first item of the region's outbox, and returns false if there is none. */
     boolean deliverNextItem(String region) {
-        Optional<OutboxItem> item = state.getOutbox().findNextItem(region, 0);
-        if (item.isEmpty()) {
+        return deliverItems(region, state.getOutbox().findNextItem(region, 0).stream().toList());
+}
+
+private boolean deliverItems(String region, List<OutboxItem> items) {
+if (items.isEmpty()) {
             return false;
         }
         OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
                 .setRegion(region)
                 .setCellId(getCell(region).getHeader().getCellId())
-                .setSequence(item.get().getSequence());
-        ControlResult result = sendChange(region, createMessage(item.get()));
+                .setSequence(items.getLast().getSequence());
+        ControlResult result = sendChange(region, state.getMessages().createMessage(items, state.getCells().getFence(region)));
 mergeLocalActions(region);
 delivery.addAllTransferRecords(state.getMessages().reduceTransferRecords(result.getTransferRecordsList()));
         applyEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
@@ -123,7 +126,7 @@ delivery.addAllTransferRecords(state.getMessages().reduceTransferRecords(result.
     RegistryChange createMessage(OutboxItem item) { return state.getMessages().createMessage(List.of(item), state.getCells().getFence(item.getRegion())); }
 
 void deliverAllItems() {
-        while (REGIONS.stream().anyMatch(this::deliverNextItem)) {
+        while (REGIONS.stream().anyMatch(region -> deliverItems(region, state.getOutbox().listNextBatch(region, 0)))) {
             nowMillis++;
         }
     }

@@ -120,12 +120,16 @@ public final class ControlLog implements ControlPlane {
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
     public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setRegistryChange(change));
-        return switch (change.getChangeCase()) {
-            case ADD_RESTRICTION -> awaitEffect(commit, () -> findRestrictedDevices(change.getAddRestriction()));
-            case RELEASE_DEVICES ->
-                awaitEffect(commit, () -> findDevices(change.getReleaseDevices().getDeviceIdsList()));
-            default -> commit;
-        };
+        List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
+if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) { return commit; }
+return awaitEffect(commit, () -> {
+var devices = new RoaringBitmap();
+for (RegistryChange part : changes) {
+devices.or(findRestrictedDevices(part.getAddRestriction()));
+devices.or(findDevices(part.getReleaseDevices().getDeviceIdsList()));
+}
+return devices;
+});
     }
 
     /** Commits an action of the region's own API, and completes when it is in effect. */
