@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.proto.CancelEvents;
@@ -85,6 +86,7 @@ raiseCounters(states.values());
         mergeDevices(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::sendMissingDevices);
         cells.forEach(cell -> raiseEpoch(cell.region()));
+cells.forEach(this::mergeDepartures);
         mergeRestrictions(allCells);
 cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
@@ -199,7 +201,12 @@ cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
     }
 
-    private static boolean isHeldLater(
+    private void mergeDepartures(Cell cell) {
+DeviceRegistry registry = cell.state().getRegistry();
+enrollment.recoverDepartures(cell.region(), IntStream.range(0, registry.getDeviceCount()).filter(deviceIndex -> !registry.isOwned(deviceIndex)).mapToObj(registry::getDeviceId).toList());
+}
+
+private static boolean isHeldLater(
             String deviceId, long epoch, List<Cell> cells, Map<String, Map<Integer, Ownership>> releasesByRegion) {
         return cells.stream().anyMatch(cell -> {
             int deviceIndex = cell.state().getRegistry().findDeviceIndex(deviceId);

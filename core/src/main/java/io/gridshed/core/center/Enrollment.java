@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.Sets;
 import java.util.function.IntSupplier;
 
 import static java.util.Objects.requireNonNull;
@@ -99,6 +100,7 @@ directory.updateAttributes(index, device);
         preserveEarlierRecords(earlierRecords);
 sendEnrollment(region, batch.getRequestId(), enrolled);
         sendAdoption(region, batch.getRequestId(), returning);
+updateFormerRegions("", directory.findDevices(Lists.transform(returning, record -> record.getDevice().getDeviceId())));
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
@@ -119,10 +121,10 @@ sendEnrollment(region, batch.getRequestId(), enrolled);
             regions.add(source);
             if (source.equals(destination)) {
                 // An earlier move to this region may still be undelivered, so this request queues behind it.
-                sendEnrollment(source, requestId, findIndexes(sourceIds));
+                sendEnrollment(source, requestId, directory.findDevices(sourceIds));
                 return;
             }
-            for (int index : findIndexes(sourceIds)) {
+            for (int index : directory.findDevices(sourceIds)) {
                 directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, destination);
                 getDepartedDevices(source).add(index);
             }
@@ -182,11 +184,11 @@ recordsByDestination.forEach((destination, records) -> sendAdoption(destination,
         }
         Map<String, List<String>> idsByRegion = groupByRegion(deviceIds);
         idsByRegion.forEach((region, regionIds) -> {
-            RoaringBitmap indexes = findIndexes(regionIds);
+            RoaringBitmap indexes = directory.findDevices(regionIds);
             indexes.stream().forEach(index -> directory.incrementKeyGeneration(index, request.getMinKeyGeneration()));
             sendEnrollment(region, requestId, indexes);
-        });
-        return Decisions.acceptForRegions(idsByRegion.keySet());
+});
+return Decisions.acceptForRegions(Sets.union(idsByRegion.keySet(), updateFormerRegions(requestId, directory.findDevices(deviceIds))));
     }
 
     /** Sends every device that {@code region} owns to a cell that has none. */
@@ -196,10 +198,31 @@ recordsByDestination.forEach((destination, records) -> sendAdoption(destination,
 
     /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
     void sendAllRedirects(String region, String requestId) {
-        for (ByteString chunk : encodeChunks(getDepartedDevices(region))) {
-            outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
-        }
-    }
+        sendRedirects(region, requestId, getDepartedDevices(region));
+}
+
+/** Records that {@code region} knows the devices without owning them, and tells it their present regions and keys. */
+void recoverDepartures(String region, List<String> deviceIds) {
+getDepartedDevices(region).or(directory.findDevices(deviceIds));
+sendAllRedirects(region, "");
+}
+
+/** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
+private Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
+Set<String> regions = new TreeSet<>();
+departedDevices.forEach((region, departed) -> {
+RoaringBitmap former = Bitmaps.filterBitmap(RoaringBitmap.and(departed, devices), index -> !directory.getRegion(index).equals(region));
+if (entryVersion.getAsInt() > 1 && !former.isEmpty()) {
+sendRedirects(region, requestId, former);
+regions.add(region);
+}
+});
+return regions;
+}
+
+private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
+for (ByteString chunk : encodeChunks(devices)) { outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk)); }
+}
 
     /** Records that {@code region} holds {@code device}, which a cell has reported. Returns its directory index. */
     int recoverDevice(DeviceRecord device, String region) {
@@ -339,8 +362,5 @@ adoption.addRecords(entryVersion.getAsInt() > 1 ? record.toBuilder().setDevice(d
                         Collectors.toList()));
     }
 
-    private RoaringBitmap findIndexes(List<String> deviceIds) {
-        return RoaringBitmap.bitmapOfUnordered(
-                deviceIds.stream().mapToInt(directory::findDeviceIndex).toArray());
-    }
+    
 }

@@ -65,12 +65,12 @@ change.setAdoptDevices(createAdoption(item.getAdoption()));
 return change.build();
 }
 
-/** A removed device is sent to its last region, which has its release and takes its readings. */
+/** A device that was removed, or has yet to move back, is sent to its last region, which has its newest state. */
 private RedirectDevices createRedirects(OutboxItem item) {
 RedirectDevices.Builder redirects = RedirectDevices.newBuilder();
 for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
 String destination = directory.getFinalRegion(index);
-if (destination.isEmpty() && !directory.getRegion(index).equals(item.getRegion())) { destination = directory.getRegion(index); }
+if ((destination.isEmpty() || destination.equals(item.getRegion())) && !directory.getRegion(index).equals(item.getRegion())) { destination = directory.getRegion(index); }
 if (!destination.equals(item.getRegion())) { redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination); }
 }
 return redirects.build();
