@@ -240,7 +240,7 @@ cellStates.keySet().forEach(this::addRegion);
             case REFUSAL ->
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
             case CREATE_EVENT -> events.createEvent(request.getCreateEvent(), nowMillis);
-            case AMEND_EVENT -> events.amendEvent(request.getAmendEvent(), nowMillis);
+            case AMEND_EVENT -> events.amendEvent(request.getAmendEvent(), nowMillis, entryVersion > 1);
             case CANCEL_EVENTS -> events.cancelEvents(request.getCancelEvents(), nowMillis);
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(

@@ -171,7 +171,8 @@ public final class EventTable {
                 .build();
     }
 
-    Decision amendEvent(AmendEvent request, long nowMillis) {
+    /** @param isReversible false for an entry of format version 1, whose values stay even if every region refuses them */
+Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
         EventRecord current = events.get(request.getEventId());
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -204,7 +205,8 @@ public final class EventTable {
         if (refusal.isPresent()) {
             return refusal.get();
         }
-        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
+        if (isReversible) { RefusedAmends.saveValues(current, event); }
+// Every open share scales by the same factor, so that no region takes over the part of a closed one.
         long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
         long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
         RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
@@ -273,6 +275,7 @@ public final class EventTable {
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
                         .build());
+putEvent(RefusedAmends.revertRefusedAmends(requireNonNull(events.get(delivery.getEventId()))));
     }
 
     void recordLocalCancel(String eventId, String region) {

@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.AmendEvent;
@@ -111,7 +112,21 @@ class EventReconciliationTest {
                 .matches(EventSpec::getIsCancelled);
     }
 
-    private EventRecord getEvent() {
+    @Test
+void revertsAnExtensionThatArrivedAfterTheEnd() {
+Decision amend = amendEvent(AmendEvent.newBuilder().setEndMillis(END_MILLIS + 3_600_000).setTargetWatts(100));
+center.nowMillis = END_MILLIS + 1000;
+center.applyAtCell("north", RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+center.restoreFromSnapshot();
+center.deliverEvents("north");
+
+assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
+assertThat(getEvent().getEndMillis()).isEqualTo(END_MILLIS);
+assertThat(getEvent().getTargetWatts()).isEqualTo(200);
+assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(END_MILLIS);
+}
+
+private EventRecord getEvent() {
         return center.state.getEvents().findEvent("E1").orElseThrow();
     }
 
