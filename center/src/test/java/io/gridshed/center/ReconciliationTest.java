@@ -169,6 +169,15 @@ class ReconciliationTest {
     }
 
     @Test
+void answersACancelWithItsOwnHardEnd() {
+createEvent();
+
+OperationResponse response = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+
+assertThat(response.event().hardEnd()).isBefore(response.event().end());
+}
+
+@Test
     void keepsEachOfConcurrentProgramUpdates() {
         services.programs().putProgram(createCaller("put"), "summer", new ProgramLimits(1, 60L, 60L, null));
         List<ProgramLimits> updates =

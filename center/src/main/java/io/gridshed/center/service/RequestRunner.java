@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.center.proto.EventRecord;
 import java.util.function.Predicate;
 import io.gridshed.core.center.CenterState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -99,7 +100,7 @@ if (decision.getEventsCount() == 0) { replica.awaitOutboxCondition(decision.getR
                         : "Not yet in effect in regions=" + pendingRegions
                                 + ". Delivery continues; repeat the request to check.",
                 decision.getEventsCount() == 1
-                        ? EventViews.summarizeEvent(decision.getEvents(0), replica.getEpochMillis())
+                        ? EventViews.summarizeEvent(readDeliveredEvent(decision.getEvents(0)), replica.getEpochMillis())
                         : null,
                 Strings.emptyToNull(decision.getRestrictionId()),
                 progress.effectiveRegions(),
@@ -111,7 +112,12 @@ if (decision.getEventsCount() == 0) { replica.awaitOutboxCondition(decision.getR
         return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
     }
 
-    /** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
+    /** Returns {@code decided} with what the regions have confirmed since, unless a later request has revised it. */
+private EventRecord readDeliveredEvent(EventRecord decided) {
+return replica.readState(state -> state.getEvents().findEvent(decided.getEventId())).filter(current -> current.getRevision() == decided.getRevision() || decided.getIsCancelled()).orElse(decided);
+}
+
+/** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
     private Optional<Decision> findDecision(String requestId) {
         Optional<Decision> decision = replica.readState(state -> state.findDecision(requestId));
         if (decision.isPresent()

@@ -307,7 +307,7 @@ continue;
                 events.cancelEvents(
                         CancelEvents.newBuilder().setEventId(eventId).build(), nowMillis);
             } else {
-                events.recordLocalCancel(eventId, cell.region());
+                events.recordLocalCancel(eventId, cell.region(), nowMillis);
             }
         });
     }

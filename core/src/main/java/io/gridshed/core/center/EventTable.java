@@ -68,7 +68,18 @@ public final class EventTable {
 
     /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
     public static long getHardEndMillis(EventRecord event) {
-        return event.getSharesMap().values().stream()
+        long newestMillis = computeHardEndMillis(event, event.getCancelMillis());
+return event.getSharesMap().values().stream().mapToLong(share -> {
+// A region that has refused the newest revision keeps its earlier hard end.
+boolean hasRefused = share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
+long hardEndMillis = hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
+return share.getLocalHardEndMillis() == 0 ? hardEndMillis : Math.min(hardEndMillis, share.getLocalHardEndMillis());
+}).max().orElse(newestMillis);
+}
+
+/** Returns a bound of the hard end that does not rely on what regions have refused or cancelled. */
+private static long getLatestHardEndMillis(EventRecord event) {
+return event.getSharesMap().values().stream()
                 .mapToLong(Share::getHardEndMillis)
                 .reduce(computeHardEndMillis(event, event.getCancelMillis()), Math::max);
     }
@@ -218,7 +229,7 @@ Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
         List<EventRecord> selected;
         if (request.getEventId().isEmpty()) {
             selected = events.values().stream()
-                    .filter(event -> nowMillis < getHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
+                    .filter(event -> nowMillis < getLatestHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
                             || undeliveredEventIds.contains(event.getEventId()))
                     .toList();
         } else {
@@ -278,11 +289,12 @@ Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
 putEvent(RefusedAmends.revertRefusedAmends(requireNonNull(events.get(delivery.getEventId()))));
     }
 
-    void recordLocalCancel(String eventId, String region) {
+    /** @param hardEndMillis the end of the ramp. A later cancel can only bring it forward. */
+void recordLocalCancel(String eventId, String region, long hardEndMillis) {
         updateShare(
                 eventId,
                 region,
-                share -> share.toBuilder().setIsCancelledLocally(true).build());
+                share -> share.toBuilder().setIsCancelledLocally(true).setLocalHardEndMillis(share.getLocalHardEndMillis() == 0 ? hardEndMillis : Math.min(hardEndMillis, share.getLocalHardEndMillis())).build());
     }
 
     /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */

@@ -40,7 +40,7 @@ return;
 LocalAction action = record.getAction();
 RestrictionTable restrictions = center.getRestrictions();
 switch (action.getActionCase()) {
-case CANCEL -> action.getCancel().getEventIdsList().forEach(eventId -> center.getEvents().recordLocalCancel(eventId, region));
+case CANCEL -> action.getCancel().getEventIdsList().forEach(eventId -> center.getEvents().recordLocalCancel(eventId, region, entryVersion > 1 ? record.getTimeMillis() + action.getCancel().getRampMillis() : 0));
 case ADD_RESTRICTION -> restrictions.mergeRestriction(CenterState.createRestrictionRecord(action.getAddRestriction(), action.getPrincipal(), region, record.getTimeMillis()), record.getDeviceIdsList());
 case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList().forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
 case RECORDED_ACTION, ACTION_NOT_SET -> {}

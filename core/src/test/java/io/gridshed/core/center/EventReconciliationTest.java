@@ -126,6 +126,13 @@ assertThat(getEvent().getTargetWatts()).isEqualTo(200);
 assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(END_MILLIS);
 }
 
+@Test
+void endsWithTheRampOfARegionalCancel() {
+cancelLocally(60_000);
+
+assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(center.nowMillis + 60_000);
+}
+
 private EventRecord getEvent() {
         return center.state.getEvents().findEvent("E1").orElseThrow();
     }
