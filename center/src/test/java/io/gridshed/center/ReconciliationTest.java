@@ -1,7 +1,5 @@
 package io.gridshed.center;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.Executors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +45,8 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -169,15 +169,16 @@ class ReconciliationTest {
     }
 
     @Test
-void answersACancelWithItsOwnHardEnd() {
-createEvent();
+    void answersACancelWithItsOwnHardEnd() {
+        createEvent();
 
-OperationResponse response = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        OperationResponse response =
+                services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
 
-assertThat(response.event().hardEnd()).isBefore(response.event().end());
-}
+        assertThat(response.event().hardEnd()).isBefore(response.event().end());
+    }
 
-@Test
+    @Test
     void keepsEachOfConcurrentProgramUpdates() {
         services.programs().putProgram(createCaller("put"), "summer", new ProgramLimits(1, 60L, 60L, null));
         List<ProgramLimits> updates =
@@ -272,25 +273,30 @@ assertThat(response.event().hardEnd()).isBefore(response.event().end());
     }
 
     @Test
-void deliversAQueueOfRestrictionsInOneMessageWhileNoneIsInEffect(@TempDir Path snapshotDirectory) throws IOException {
-List<String> deviceIds = IntStream.range(0, 600).mapToObj(number -> "d" + number).toList();
-byte[] file = deviceIds.stream().map(deviceId -> deviceId + ",north,battery,5\n").collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", "")).getBytes(UTF_8);
-services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
-north.exemptionsInEffect = new CompletableFuture<>();
-reconciler.close();
-try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-deviceIds.forEach(deviceId -> executor.execute(() -> exemptDevice(shortTimeoutServices, deviceId)));
-}
+    void deliversAQueueOfRestrictionsInOneMessageWhileNoneIsInEffect(@TempDir Path snapshotDirectory)
+            throws IOException {
+        List<String> deviceIds =
+                IntStream.range(0, 600).mapToObj(number -> "d" + number).toList();
+        byte[] file = deviceIds.stream()
+                .map(deviceId -> deviceId + ",north,battery,5\n")
+                .collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", ""))
+                .getBytes(UTF_8);
+        services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        north.exemptionsInEffect = new CompletableFuture<>();
+        reconciler.close();
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            deviceIds.forEach(deviceId -> executor.execute(() -> exemptDevice(shortTimeoutServices, deviceId)));
+        }
 
-var successor = new CenterStateMachine(new ResultVersionChains());
-startLeader(successor, log.restoreInto(successor, snapshotDirectory));
+        var successor = new CenterStateMachine(new ResultVersionChains());
+        startLeader(successor, log.restoreInto(successor, snapshotDirectory));
 
-waitUntil().until(() -> north.messageSizes.contains(deviceIds.size()));
-north.exemptionsInEffect.complete(null);
-assertThat(exemptDevice(services, "d599")).isEqualTo(Outcome.ACKNOWLEDGED);
-}
+        waitUntil().until(() -> north.messageSizes.contains(deviceIds.size()));
+        north.exemptionsInEffect.complete(null);
+        assertThat(exemptDevice(services, "d599")).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
 
-@Test
+    @Test
     void deliversNothingOfTheWarmUpEvent() throws IOException {
         WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
         createEvent();

@@ -27,7 +27,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
-final AtomicLong appliedIndex = new AtomicLong();
+    final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
@@ -78,13 +78,15 @@ final AtomicLong appliedIndex = new AtomicLong();
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(observer, () -> {
             List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
-synchronized (this) {
-if (change.getCenterSequence() > getLastSequence()) {
-messageSizes.add(changes.size());
-appliedChanges.addAll(changes.stream().filter(part -> part.getCenterSequence() > getLastSequence()).toList());
-}
-}
-if (changes.stream().anyMatch(RegistryChange::hasAddRestriction)) {
+            synchronized (this) {
+                if (change.getCenterSequence() > getLastSequence()) {
+                    messageSizes.add(changes.size());
+                    appliedChanges.addAll(changes.stream()
+                            .filter(part -> part.getCenterSequence() > getLastSequence())
+                            .toList());
+                }
+            }
+            if (changes.stream().anyMatch(RegistryChange::hasAddRestriction)) {
                 exemptionsInEffect.join();
             }
             return ControlResult.getDefaultInstance();

@@ -91,18 +91,26 @@ public final class CenterReplica {
      * state's lock after every entry, leadership change and {@link #signalChange}.
      */
     public boolean awaitCondition(Duration timeout, Predicate<CenterState> condition) {
-        try { return stateMachine.awaitCondition(timeout, condition); } catch (InterruptedException e) { throw reportStop(); }
-}
+        try {
+            return stateMachine.awaitCondition(timeout, condition);
+        } catch (InterruptedException e) {
+            throw reportStop();
+        }
+    }
 
-/** As {@link #awaitCondition}, but tests {@code condition} only when an outbox item of {@code requestId} is confirmed. */
-public boolean awaitOutboxCondition(String requestId, Duration timeout, Predicate<CenterState> condition) {
-try { return stateMachine.awaitOutboxCondition(requestId, timeout, condition); } catch (InterruptedException e) { throw reportStop(); }
-}
+    /** As {@link #awaitCondition}, but tests {@code condition} only when an outbox item of {@code requestId} is confirmed. */
+    public boolean awaitOutboxCondition(String requestId, Duration timeout, Predicate<CenterState> condition) {
+        try {
+            return stateMachine.awaitOutboxCondition(requestId, timeout, condition);
+        } catch (InterruptedException e) {
+            throw reportStop();
+        }
+    }
 
-private static OutcomeUnknownException reportStop() {
-Thread.currentThread().interrupt();
-return new OutcomeUnknownException("The node is stopping");
-}
+    private static OutcomeUnknownException reportStop() {
+        Thread.currentThread().interrupt();
+        return new OutcomeUnknownException("The node is stopping");
+    }
 
     public void signalChange() {
         stateMachine.signalChange();

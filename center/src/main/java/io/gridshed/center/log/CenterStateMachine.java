@@ -1,9 +1,9 @@
 package io.gridshed.center.log;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
@@ -34,11 +34,11 @@ public final class CenterStateMachine implements StateMachine {
     private final CenterExtension extension;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
-    
-/** Thousands of requests may wait at once, so each wakes only when one of its own outbox items is confirmed. */
-private final SetMultimap<String, Condition> conditionsByRequestId = LinkedHashMultimap.create();
 
-private final TimedWaiter waiter;
+    /** Thousands of requests may wait at once, so each wakes only when one of its own outbox items is confirmed. */
+    private final SetMultimap<String, Condition> conditionsByRequestId = LinkedHashMultimap.create();
+
+    private final TimedWaiter waiter;
     private CenterState state;
 
     public CenterStateMachine(CenterExtension extension) {
@@ -88,10 +88,10 @@ private final TimedWaiter waiter;
             } while (!record.hasExtension());
         }
         readState(_ -> {
-conditionsByRequestId.values().forEach(Condition::signalAll);
-state = restored;
-return restored;
-});
+            conditionsByRequestId.values().forEach(Condition::signalAll);
+            state = restored;
+            return restored;
+        });
         signalChange();
     }
 
@@ -111,22 +111,30 @@ return restored;
     }
 
     boolean awaitCondition(Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
-return awaitSignalledCondition(changed, timeout, condition);
-}
+        return awaitSignalledCondition(changed, timeout, condition);
+    }
 
-boolean awaitOutboxCondition(String requestId, Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
-Condition confirmed = lock.newCondition();
-readState(_ -> conditionsByRequestId.put(requestId, confirmed));
-try { return awaitSignalledCondition(confirmed, timeout, condition); } finally { readState(_ -> conditionsByRequestId.remove(requestId, confirmed)); }
-}
+    boolean awaitOutboxCondition(String requestId, Duration timeout, Predicate<CenterState> condition)
+            throws InterruptedException {
+        Condition confirmed = lock.newCondition();
+        readState(_ -> conditionsByRequestId.put(requestId, confirmed));
+        try {
+            return awaitSignalledCondition(confirmed, timeout, condition);
+        } finally {
+            readState(_ -> conditionsByRequestId.remove(requestId, confirmed));
+        }
+    }
 
-private CenterState createState() {
-var created = new CenterState(extension);
-created.getOutbox().setConfirmationListener(requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));
-return created;
-}
+    private CenterState createState() {
+        var created = new CenterState(extension);
+        created.getOutbox()
+                .setConfirmationListener(
+                        requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));
+        return created;
+    }
 
-private boolean awaitSignalledCondition(Condition signal, Duration timeout, Predicate<CenterState> condition) throws InterruptedException {
+    private boolean awaitSignalledCondition(Condition signal, Duration timeout, Predicate<CenterState> condition)
+            throws InterruptedException {
         long remainingNanos = timeout.toNanos();
         lock.lockInterruptibly();
         try {

@@ -30,11 +30,10 @@ import org.slf4j.LoggerFactory;
 final class CellSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
 
-    
-/** So many identifiers fit in one log entry besides the largest request. */
-private static final int MAX_MERGED_DEVICE_COUNT = 10_000;
+    /** So many identifiers fit in one log entry besides the largest request. */
+    private static final int MAX_MERGED_DEVICE_COUNT = 10_000;
 
-private final CenterReplica replica;
+    private final CenterReplica replica;
     private final RegionLink link;
     private boolean wasReachable;
 
@@ -111,19 +110,25 @@ private final CenterReplica replica;
                 return;
             }
             page.getRecordsList().forEach(record -> mergeRecord(cell.getCellId(), record));
-}
-}
+        }
+    }
 
-private void mergeRecord(String cellId, LocalAuditRecord record) {
-List<String> deviceIds = record.getDeviceIdsList();
-int offset = 0;
-do {
-int endOffset = Math.min(deviceIds.size(), offset + MAX_MERGED_DEVICE_COUNT);
-replica.appendEntry(CenterEntry.newBuilder().setMergeLocalAction(MergeLocalAction.newBuilder().setCell(identifyCell(cellId))
-.setRecord(record.toBuilder().clearDeviceIds().addAllDeviceIds(deviceIds.subList(offset, endOffset))).setDeviceOffset(offset).setHasMoreDevices(endOffset < deviceIds.size())));
-offset = endOffset;
-} while (offset < deviceIds.size());
-}
+    private void mergeRecord(String cellId, LocalAuditRecord record) {
+        List<String> deviceIds = record.getDeviceIdsList();
+        int offset = 0;
+        do {
+            int endOffset = Math.min(deviceIds.size(), offset + MAX_MERGED_DEVICE_COUNT);
+            replica.appendEntry(CenterEntry.newBuilder()
+                    .setMergeLocalAction(MergeLocalAction.newBuilder()
+                            .setCell(identifyCell(cellId))
+                            .setRecord(record.toBuilder()
+                                    .clearDeviceIds()
+                                    .addAllDeviceIds(deviceIds.subList(offset, endOffset)))
+                            .setDeviceOffset(offset)
+                            .setHasMoreDevices(endOffset < deviceIds.size())));
+            offset = endOffset;
+        } while (offset < deviceIds.size());
+    }
 
     /** @param cell read before the call that returned {@code status}, whose barrier covers all that it names */
     private void detectRollback(CellRecord cell, RegionStatus status) {

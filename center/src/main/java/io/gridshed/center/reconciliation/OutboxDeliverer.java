@@ -1,23 +1,25 @@
 package io.gridshed.center.reconciliation;
 
-import java.util.function.Predicate;
-import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.center.proto.OutboxItem;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.api.node.Futures;
+import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Fence;
-import io.gridshed.core.center.proto.CenterEntry;
-import java.util.ArrayDeque;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.TransferRecord;
 import java.time.Duration;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.api.node.Futures;
-import io.gridshed.core.center.proto.OutboxItemDelivered;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.gridshed.api.region.proto.RegionStatus;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.function.Predicate;
+
 /**
  * Delivers one region's outbox in order, in batches: a message takes the items that were committed during the one before.
  *
@@ -26,107 +28,144 @@ import static com.google.common.base.Preconditions.checkState;
  * in order as they arrive.
  */
 final class OutboxDeliverer {
-private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(50);
 
-/** At one batch per {@link #COMMIT_POLL_INTERVAL}, this outlasts the longest wait for devices twice. */
-private static final int MAX_IN_FLIGHT_COUNT = 512;
+    /** At one batch per {@link #COMMIT_POLL_INTERVAL}, this outlasts the longest wait for devices twice. */
+    private static final int MAX_IN_FLIGHT_COUNT = 512;
 
-private static final int ENROLLMENT_GROUP_SIZE = 8;
-private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final int ENROLLMENT_GROUP_SIZE = 8;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-private final CenterReplica replica;
-private final RegionLink link;
-private final CellSupervisor supervisor;
+    private final CenterReplica replica;
+    private final RegionLink link;
+    private final CellSupervisor supervisor;
 
-private record Batch(List<OutboxItem> items, Fence fence) {
-long getLastSequence() { return items.getLast().getSequence(); }
+    private record Batch(List<OutboxItem> items, Fence fence) {
+        long getLastSequence() {
+            return items.getLast().getSequence();
+        }
 
-boolean hasOnlyEnrollments() { return items.stream().allMatch(OutboxItem::hasEnrolledDevices); }
+        boolean hasOnlyEnrollments() {
+            return items.stream().allMatch(OutboxItem::hasEnrolledDevices);
+        }
 
-boolean hasChange(Predicate<RegistryChange> filter) { return items.stream().map(OutboxItem::getChange).anyMatch(filter); }
-}
+        boolean hasChange(Predicate<RegistryChange> filter) {
+            return items.stream().map(OutboxItem::getChange).anyMatch(filter);
+        }
+    }
 
-private record Attempt(Batch batch, CompletableFuture<ControlResult> answer) {}
+    private record Attempt(Batch batch, CompletableFuture<ControlResult> answer) {}
 
-OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor) {
-this.replica = replica;
-this.link = link;
-this.supervisor = supervisor;
-}
+    OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor) {
+        this.replica = replica;
+        this.link = link;
+        this.supervisor = supervisor;
+    }
 
-/** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
-void deliverItems() {
-Deque<Attempt> inFlight = new ArrayDeque<>();
-do {
-boolean canSend = replica.readState(state -> canSendBatch(state, inFlight));
-if (isRecordDue(inFlight, canSend)) {
-recordDeliveries(inFlight);
-} else if (!canSend) {
-replica.awaitCondition(IDLE_TIMEOUT, state -> isRecordDue(inFlight, /* canSend= */ false) || canSendBatch(state, inFlight));
-} else if (inFlight.isEmpty() || pollCommit(inFlight.getLast())) {
-sendBatch(inFlight);
-}
-} while (!inFlight.isEmpty());
-}
+    /** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
+    void deliverItems() {
+        Deque<Attempt> inFlight = new ArrayDeque<>();
+        do {
+            boolean canSend = replica.readState(state -> canSendBatch(state, inFlight));
+            if (isRecordDue(inFlight, canSend)) {
+                recordDeliveries(inFlight);
+            } else if (!canSend) {
+                replica.awaitCondition(
+                        IDLE_TIMEOUT,
+                        state -> isRecordDue(inFlight, /* canSend= */ false) || canSendBatch(state, inFlight));
+            } else if (inFlight.isEmpty() || pollCommit(inFlight.getLast())) {
+                sendBatch(inFlight);
+            }
+        } while (!inFlight.isEmpty());
+    }
 
-private boolean canSendBatch(CenterState state, Deque<Attempt> inFlight) {
-return inFlight.size() < MAX_IN_FLIGHT_COUNT && replica.isLeader() && supervisor.canDeliverChanges(state)
-&& state.getOutbox().findNextItem(link.getRegion(), getSentSequence(inFlight)).isPresent();
-}
+    private boolean canSendBatch(CenterState state, Deque<Attempt> inFlight) {
+        return inFlight.size() < MAX_IN_FLIGHT_COUNT
+                && replica.isLeader()
+                && supervisor.canDeliverChanges(state)
+                && state.getOutbox()
+                        .findNextItem(link.getRegion(), getSentSequence(inFlight))
+                        .isPresent();
+    }
 
-private static long getSentSequence(Deque<Attempt> inFlight) { return inFlight.isEmpty() ? 0 : inFlight.getLast().batch().getLastSequence(); }
+    private static long getSentSequence(Deque<Attempt> inFlight) {
+        return inFlight.isEmpty() ? 0 : inFlight.getLast().batch().getLastSequence();
+    }
 
-/** While more items wait, enrollments are recorded in groups, so that the region does not wait for each record. */
-private static boolean isRecordDue(Deque<Attempt> inFlight, boolean canSend) {
-return !inFlight.isEmpty() && inFlight.getFirst().answer().isDone()
-&& (!canSend || inFlight.size() >= ENROLLMENT_GROUP_SIZE || !inFlight.stream().allMatch(attempt -> attempt.batch().hasOnlyEnrollments()));
-}
+    /** While more items wait, enrollments are recorded in groups, so that the region does not wait for each record. */
+    private static boolean isRecordDue(Deque<Attempt> inFlight, boolean canSend) {
+        return !inFlight.isEmpty()
+                && inFlight.getFirst().answer().isDone()
+                && (!canSend
+                        || inFlight.size() >= ENROLLMENT_GROUP_SIZE
+                        || !inFlight.stream()
+                                .allMatch(attempt -> attempt.batch().hasOnlyEnrollments()));
+    }
 
-/** Returns whether the cell has committed {@code attempt}, after waiting briefly for its answer. */
-private boolean pollCommit(Attempt attempt) {
-if (replica.awaitCondition(COMMIT_POLL_INTERVAL, _ -> attempt.answer().isDone())) {
-RejectedChangeException.checkAccepted(link.getRegion(), Futures.awaitResult(attempt.answer()));
-return true;
-}
-Batch batch = attempt.batch();
-if (!batch.hasChange(change -> change.hasAddRestriction() || change.hasReleaseDevices())) { return false; }
-RegionStatus status = link.fetchStatus();
-return status.getCellId().equals(batch.fence().getCellId()) && status.getLastCenterSequence() >= batch.getLastSequence();
-}
+    /** Returns whether the cell has committed {@code attempt}, after waiting briefly for its answer. */
+    private boolean pollCommit(Attempt attempt) {
+        if (replica.awaitCondition(COMMIT_POLL_INTERVAL, _ -> attempt.answer().isDone())) {
+            RejectedChangeException.checkAccepted(link.getRegion(), Futures.awaitResult(attempt.answer()));
+            return true;
+        }
+        Batch batch = attempt.batch();
+        if (!batch.hasChange(change -> change.hasAddRestriction() || change.hasReleaseDevices())) {
+            return false;
+        }
+        RegionStatus status = link.fetchStatus();
+        return status.getCellId().equals(batch.fence().getCellId())
+                && status.getLastCenterSequence() >= batch.getLastSequence();
+    }
 
-private void sendBatch(Deque<Attempt> inFlight) {
-Batch batch = replica.readState(state -> new Batch(state.getOutbox().listNextBatch(link.getRegion(), getSentSequence(inFlight)), state.getCells().getFence(link.getRegion())));
-if (batch.items().isEmpty()) { return; }
-// A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
-checkState(inFlight.isEmpty() || inFlight.getFirst().batch().fence().equals(batch.fence()), "region=%s was rebuilt during a delivery", link.getRegion());
-// Enrollments are built outside the lock, which the entries of an import need.
-RegistryChange message = batch.hasOnlyEnrollments()
-? replica.readState(CenterState::getMessages).createMessage(batch.items(), batch.fence())
-: replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
-// If a record has changed meanwhile, the next iteration builds the message again.
-if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
-CompletableFuture<ControlResult> answer = link.applyChange(message);
-var _ = answer.whenComplete((_, _) -> replica.signalChange());
-inFlight.addLast(new Attempt(batch, answer));
-}
-}
+    private void sendBatch(Deque<Attempt> inFlight) {
+        Batch batch = replica.readState(state -> new Batch(
+                state.getOutbox().listNextBatch(link.getRegion(), getSentSequence(inFlight)),
+                state.getCells().getFence(link.getRegion())));
+        if (batch.items().isEmpty()) {
+            return;
+        }
+        // A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
+        checkState(
+                inFlight.isEmpty() || inFlight.getFirst().batch().fence().equals(batch.fence()),
+                "region=%s was rebuilt during a delivery",
+                link.getRegion());
+        // Enrollments are built outside the lock, which the entries of an import need.
+        RegistryChange message = batch.hasOnlyEnrollments()
+                ? replica.readState(CenterState::getMessages).createMessage(batch.items(), batch.fence())
+                : replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
+        // If a record has changed meanwhile, the next iteration builds the message again.
+        if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
+            CompletableFuture<ControlResult> answer = link.applyChange(message);
+            var _ = answer.whenComplete((_, _) -> replica.signalChange());
+            inFlight.addLast(new Attempt(batch, answer));
+        }
+    }
 
-/** Records the answered attempts at the head of {@code inFlight} in one entry, up to and including one with a release. */
-private void recordDeliveries(Deque<Attempt> inFlight) {
-Attempt attempt;
-ControlResult result;
-do {
-attempt = inFlight.removeFirst();
-result = Futures.awaitResult(attempt.answer());
-RejectedChangeException.checkAccepted(link.getRegion(), result);
-} while (!attempt.batch().hasChange(RegistryChange::hasReleaseDevices) && !inFlight.isEmpty() && inFlight.getFirst().answer().isDone());
-// The region's own restrictions may cover devices of these items, which the merge finds only in the outbox.
-if (result.getLastLocalActionSequence() > replica.readState(state -> state.getCells().getCell(link.getRegion()).getLocalActionSequence())) {
-supervisor.mergeLocalActions();
-}
-List<TransferRecord> records = result.getTransferRecordsList();
-replica.appendEntry(CenterEntry.newBuilder().setItemDelivered(OutboxItemDelivered.newBuilder().setRegion(link.getRegion()).setCellId(attempt.batch().fence().getCellId())
-.setLogIndex(result.getLogIndex()).setSequence(attempt.batch().getLastSequence())
-.addAllTransferRecords(replica.readState(state -> state.getMessages().reduceTransferRecords(records)))));
-}
+    /** Records the answered attempts at the head of {@code inFlight} in one entry, up to and including one with a release. */
+    private void recordDeliveries(Deque<Attempt> inFlight) {
+        Attempt attempt;
+        ControlResult result;
+        do {
+            attempt = inFlight.removeFirst();
+            result = Futures.awaitResult(attempt.answer());
+            RejectedChangeException.checkAccepted(link.getRegion(), result);
+        } while (!attempt.batch().hasChange(RegistryChange::hasReleaseDevices)
+                && !inFlight.isEmpty()
+                && inFlight.getFirst().answer().isDone());
+        // The region's own restrictions may cover devices of these items, which the merge finds only in the outbox.
+        if (result.getLastLocalActionSequence()
+                > replica.readState(
+                        state -> state.getCells().getCell(link.getRegion()).getLocalActionSequence())) {
+            supervisor.mergeLocalActions();
+        }
+        List<TransferRecord> records = result.getTransferRecordsList();
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setItemDelivered(OutboxItemDelivered.newBuilder()
+                        .setRegion(link.getRegion())
+                        .setCellId(attempt.batch().fence().getCellId())
+                        .setLogIndex(result.getLogIndex())
+                        .setSequence(attempt.batch().getLastSequence())
+                        .addAllTransferRecords(
+                                replica.readState(state -> state.getMessages().reduceTransferRecords(records)))));
+    }
 }

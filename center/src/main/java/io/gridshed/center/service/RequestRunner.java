@@ -1,8 +1,5 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.center.proto.EventRecord;
-import java.util.function.Predicate;
-import io.gridshed.core.center.CenterState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -15,9 +12,11 @@ import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeliveryProgress;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.replication.LogUnavailableException;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,8 +80,14 @@ public final class RequestRunner {
 
     /** Waits until {@code decision} is in effect in every region that it concerns, or for {@code timeout}. */
     OperationResponse awaitDelivery(Decision decision, Duration timeout) {
-        Predicate<CenterState> isDelivered = state -> DeliveryProgress.computeProgress(decision, state).pendingRegions().isEmpty();
-if (decision.getEventsCount() == 0) { replica.awaitOutboxCondition(decision.getRequestId(), timeout, isDelivered); } else { replica.awaitCondition(timeout, isDelivered); }
+        Predicate<CenterState> isDelivered = state -> DeliveryProgress.computeProgress(decision, state)
+                .pendingRegions()
+                .isEmpty();
+        if (decision.getEventsCount() == 0) {
+            replica.awaitOutboxCondition(decision.getRequestId(), timeout, isDelivered);
+        } else {
+            replica.awaitCondition(timeout, isDelivered);
+        }
         DeliveryProgress progress = replica.readState(state -> DeliveryProgress.computeProgress(decision, state));
         List<String> pendingRegions = progress.pendingRegions();
         if (pendingRegions.isEmpty()
@@ -113,11 +119,13 @@ if (decision.getEventsCount() == 0) { replica.awaitOutboxCondition(decision.getR
     }
 
     /** Returns {@code decided} with what the regions have confirmed since, unless a later request has revised it. */
-private EventRecord readDeliveredEvent(EventRecord decided) {
-return replica.readState(state -> state.getEvents().findEvent(decided.getEventId())).filter(current -> current.getRevision() == decided.getRevision() || decided.getIsCancelled()).orElse(decided);
-}
+    private EventRecord readDeliveredEvent(EventRecord decided) {
+        return replica.readState(state -> state.getEvents().findEvent(decided.getEventId()))
+                .filter(current -> current.getRevision() == decided.getRevision() || decided.getIsCancelled())
+                .orElse(decided);
+    }
 
-/** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
+    /** A final outcome never changes. A pending one may be long over, if this node is cut off from the others. */
     private Optional<Decision> findDecision(String requestId) {
         Optional<Decision> decision = replica.readState(state -> state.findDecision(requestId));
         if (decision.isPresent()

@@ -1,6 +1,5 @@
 package io.gridshed.core.center;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.proto.CancelEvents;
@@ -16,6 +15,7 @@ import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.RegionHeader;
@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +60,7 @@ final class CenterRecovery {
             Ownership release = releases.get(deviceIndex);
             return release == null
                     ? state.getShadows().getEpoch(deviceIndex)
-                    : release.getTransferRecord().getEpoch();
+                    : Math.max(release.getTransferRecord().getEpoch(), release.getRemovalEpoch());
         }
     }
 
@@ -70,13 +71,16 @@ final class CenterRecovery {
     }
 
     void mergeCells(Map<String, RegionStateMachine> states) {
-        List<Cell> allCells = states.entrySet().stream().map(entry -> describeCell(entry.getKey(), entry.getValue()))
+        List<Cell> allCells = states.entrySet().stream()
+                .map(entry -> describeCell(entry.getKey(), entry.getValue()))
                 .sorted(Comparator.comparingLong(
                         cell -> cell.state().getHeader().getLastCenterSequence()))
                 .toList();
         // A cell that has not finished a rebuild holds only part of the registry, or an old one.
-List<Cell> cells = allCells.stream().filter(cell -> cell.state().isDispatchEnabled()).toList();
-raiseCounters(states.values());
+        List<Cell> cells = allCells.stream()
+                .filter(cell -> cell.state().isDispatchEnabled())
+                .toList();
+        raiseCounters(states.values());
         for (Cell cell : cells) {
             mergeIdentity(cell);
             if (cell.isAhead()) {
@@ -86,9 +90,9 @@ raiseCounters(states.values());
         mergeDevices(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::sendMissingDevices);
         cells.forEach(cell -> raiseEpoch(cell.region()));
-cells.forEach(this::mergeDepartures);
+        cells.forEach(this::mergeDepartures);
         mergeRestrictions(allCells);
-cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
+        cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
         cells.forEach(this::mergeClosedEvents);
         skipLostResultVersions();
@@ -164,7 +168,10 @@ cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
                 } else {
                     transfersByDestination
                             .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())
-                            .add(release.getTransferRecord());
+                            .add(
+                                    release.hasTransferRecord()
+                                            ? release.getTransferRecord()
+                                            : createTransferRecord(registry.getDeviceRecord(deviceIndex)));
                 }
             }
             transfersByDestination.forEach(
@@ -179,10 +186,7 @@ cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         for (int index : center.getDirectory().findOwnedDevices(cell.region())) {
             int deviceIndex = registry.findDeviceIndex(center.getDirectory().getDeviceId(index));
             if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwned(deviceIndex)) {
-                missing.add(TransferRecord.newBuilder()
-                        .setDevice(center.getDirectory().getRecord(index))
-                        .setTransferMillis(nowMillis)
-                        .build());
+                missing.add(createTransferRecord(center.getDirectory().getRecord(index)));
             }
         }
         enrollment.recoverRelease(cell.region(), cell.region(), missing);
@@ -201,12 +205,31 @@ cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
     }
 
-    private void mergeDepartures(Cell cell) {
-DeviceRegistry registry = cell.state().getRegistry();
-enrollment.recoverDepartures(cell.region(), IntStream.range(0, registry.getDeviceCount()).filter(deviceIndex -> !registry.isOwned(deviceIndex)).mapToObj(registry::getDeviceId).toList());
-}
+    private TransferRecord createTransferRecord(DeviceRecord device) {
+        return TransferRecord.newBuilder()
+                .setDevice(device)
+                .setTransferMillis(nowMillis)
+                .build();
+    }
 
-private static boolean isHeldLater(
+    /** A cell takes a device that it once knew only by an adoption, so one that no other site knows counts as removed. */
+    private void mergeDepartures(Cell cell) {
+        DeviceRegistry registry = cell.state().getRegistry();
+        List<String> deviceIds = IntStream.range(0, registry.getDeviceCount())
+                .filter(deviceIndex -> !registry.isOwned(deviceIndex))
+                .mapToObj(registry::getDeviceId)
+                .toList();
+        enrollment.recoverRelease(
+                cell.region(),
+                "",
+                center.getDirectory().listUnknownIds(deviceIds).stream()
+                        .map(deviceId ->
+                                createTransferRecord(registry.getDeviceRecord(registry.findDeviceIndex(deviceId))))
+                        .toList());
+        enrollment.recoverDepartures(cell.region(), deviceIds);
+    }
+
+    private static boolean isHeldLater(
             String deviceId, long epoch, List<Cell> cells, Map<String, Map<Integer, Ownership>> releasesByRegion) {
         return cells.stream().anyMatch(cell -> {
             int deviceIndex = cell.state().getRegistry().findDeviceIndex(deviceId);
@@ -219,7 +242,7 @@ private static boolean isHeldLater(
     private static Map<Integer, Ownership> indexReleases(Cell cell) {
         return cell.parts().stream()
                 .map(SnapshotPart::getOwnership)
-                .filter(Ownership::hasTransferRecord)
+                .filter(ownership -> ownership.hasTransferRecord() || ownership.getRemovalEpoch() > 0)
                 .collect(Collectors.toMap(Ownership::getDeviceIndex, ownership -> ownership));
     }
 
@@ -227,28 +250,35 @@ private static boolean isHeldLater(
     private void mergeRestrictions(List<Cell> cells) {
         RestrictionTable restrictions = center.getRestrictions();
         Map<String, Restriction.Builder> unions = new LinkedHashMap<>();
-cells.stream().flatMap(cell -> cell.parts().stream().flatMap(part -> streamRestrictions(part, cell.state().getRegistry())))
-.forEach(restriction -> unions.computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder()).mergeFrom(restriction));
-for (Restriction.Builder restriction : unions.values()) {
-if (restrictions.findRestriction(restriction.getRestrictionId()).isPresent()) {
-restrictions.extendRestriction(restriction.getRestrictionId(), restriction.getDeviceIdsList());
-continue;
-}
+        cells.stream()
+                .flatMap(cell -> cell.parts().stream()
+                        .flatMap(part -> streamRestrictions(part, cell.state().getRegistry())))
+                .forEach(restriction -> unions.computeIfAbsent(
+                                restriction.getRestrictionId(), _ -> Restriction.newBuilder())
+                        .mergeFrom(restriction));
+        for (Restriction.Builder restriction : unions.values()) {
+            if (restrictions.findRestriction(restriction.getRestrictionId()).isPresent()) {
+                restrictions.extendRestriction(restriction.getRestrictionId(), restriction.getDeviceIdsList());
+                continue;
+            }
             Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
             Set<String> homeIds = new LinkedHashSet<>(restriction.getHomeIdsList());
-            restrictions.mergeRestriction(RestrictionRecord.newBuilder()
-                    .setRestriction(restriction
-                            .clearDeviceIds()
-                            .addAllDeviceIds(deviceIds)
-                            .clearHomeIds()
-                            .addAllHomeIds(homeIds))
-                    .setPrincipal(PRINCIPAL)
-                    .setSite(CenterState.CENTER_SITE)
-                    .setCreatedMillis(nowMillis), List.of());
+            restrictions.mergeRestriction(
+                    RestrictionRecord.newBuilder()
+                            .setRestriction(restriction
+                                    .clearDeviceIds()
+                                    .addAllDeviceIds(deviceIds)
+                                    .clearHomeIds()
+                                    .addAllHomeIds(homeIds))
+                            .setPrincipal(PRINCIPAL)
+                            .setSite(CenterState.CENTER_SITE)
+                            .setCreatedMillis(nowMillis),
+                    List.of());
         }
         cells.stream()
                 .flatMap(cell -> cell.parts().stream())
-                .filter(SnapshotPart::hasRemovedRestrictionId).forEach(part -> restrictions.recoverRemoval(part.getRemovedRestrictionId()));
+                .filter(SnapshotPart::hasRemovedRestrictionId)
+                .forEach(part -> restrictions.recoverRemoval(part.getRemovedRestrictionId()));
     }
 
     /** Streams a stored restriction with its devices, or those that a released device took along. */
@@ -258,7 +288,10 @@ continue;
             for (int deviceIndex : Bitmaps.decodeBitmap(part.getRestriction().getDevices())) {
                 restriction.addDeviceIds(registry.getDeviceId(deviceIndex));
             }
-            return Stream.of(restriction.addAllDeviceIds(restriction.getUnownedDeviceIdsList()).clearUnownedDeviceIds().build());
+            return Stream.of(restriction
+                    .addAllDeviceIds(restriction.getUnownedDeviceIdsList())
+                    .clearUnownedDeviceIds()
+                    .build());
         }
         TransferRecord transfer = part.getOwnership().getTransferRecord();
         return transfer.getRestrictionsList().stream()

@@ -8,9 +8,7 @@ import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
-import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
@@ -19,8 +17,6 @@ import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.LocalAction;
-import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.LinkedHashMap;
@@ -51,13 +47,14 @@ public final class CenterState {
     private final DeviceDirectory directory = new DeviceDirectory();
     private final PolicyTable policies = new PolicyTable(cells, outbox);
     private final RestrictionCoverage coverage = new RestrictionCoverage(directory);
-private final RegistryMessages messages = new RegistryMessages(directory, coverage);
+    private final RegistryMessages messages = new RegistryMessages(directory, coverage);
 
-/** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
-private int entryVersion = FORMAT.currentVersion();
+    /** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
+    private int entryVersion = FORMAT.currentVersion();
 
-private final RestrictionTable restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
-private final Enrollment enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
+    private final RestrictionTable restrictions =
+            new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
+    private final Enrollment enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
 
     public CenterState(CenterExtension extension) {
         this.extension = extension;
@@ -99,13 +96,15 @@ private final Enrollment enrollment = new Enrollment(directory, cells, outbox, c
         return Optional.ofNullable(decisions.get(requestId));
     }
 
-    public RegistryMessages getMessages() { return messages; }
+    public RegistryMessages getMessages() {
+        return messages;
+    }
 
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
         FORMAT.checkVersion(entry.getFormatVersion());
         entryVersion = entry.getFormatVersion();
-entry.getRegionsList().forEach(this::addRegion);
+        entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
         switch (entry.getContentCase()) {
             case REQUEST -> {
@@ -121,7 +120,8 @@ entry.getRegionsList().forEach(this::addRegion);
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
-            case MERGE_LOCAL_ACTION -> new LocalActionMerger(this, entryVersion).mergeAction(entry.getMergeLocalAction());
+            case MERGE_LOCAL_ACTION ->
+                new LocalActionMerger(this, entryVersion).mergeAction(entry.getMergeLocalAction());
             case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
         }
@@ -189,7 +189,7 @@ entry.getRegionsList().forEach(this::addRegion);
      */
     public void recoverFromCells(Map<String, RegionStateMachine> cellStates, long nowMillis, String auditDetail) {
         entryVersion = FORMAT.currentVersion();
-cellStates.keySet().forEach(this::addRegion);
+        cellStates.keySet().forEach(this::addRegion);
         new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates);
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setSequence(nowMillis)
@@ -309,7 +309,10 @@ cellStates.keySet().forEach(this::addRegion);
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
             cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
-            enrollment.completeReleases(outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence()), delivery.getTransferRecordsList(), nowMillis);
+            enrollment.completeReleases(
+                    outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence()),
+                    delivery.getTransferRecordsList(),
+                    nowMillis);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.DeviceIdTable;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
@@ -91,22 +91,34 @@ public final class DeviceDirectory {
     }
 
     /** Returns the indexes of the devices of {@code homeIds}, removed ones included, without a scan. */
-public RoaringBitmap findHomeDevices(Collection<String> homeIds) { return table.findHomeDevices(homeIds); }
+    public RoaringBitmap findHomeDevices(Collection<String> homeIds) {
+        return table.findHomeDevices(homeIds);
+    }
 
-/** Returns the indexes of those of {@code deviceIds} that are in the directory. */
-public RoaringBitmap findDevices(Collection<String> deviceIds) {
-return RoaringBitmap.bitmapOf(deviceIds.stream().mapToInt(this::findDeviceIndex).filter(index -> index != DeviceIdTable.NOT_FOUND).sorted().toArray());
-}
+    /** Returns the indexes of those of {@code deviceIds} that are in the directory. */
+    public RoaringBitmap findDevices(Collection<String> deviceIds) {
+        return RoaringBitmap.bitmapOf(deviceIds.stream()
+                .mapToInt(this::findDeviceIndex)
+                .filter(index -> index != DeviceIdTable.NOT_FOUND)
+                .sorted()
+                .toArray());
+    }
 
-public String getHomeId(int index) { return records.getHomeId(index); }
+    public String getHomeId(int index) {
+        return records.getHomeId(index);
+    }
 
-List<String> listUnknownIds(List<String> deviceIds) {
-return deviceIds.stream().filter(deviceId -> findDeviceIndex(deviceId) == DeviceIdTable.NOT_FOUND).toList();
-}
+    List<String> listUnknownIds(List<String> deviceIds) {
+        return deviceIds.stream()
+                .filter(deviceId -> findDeviceIndex(deviceId) == DeviceIdTable.NOT_FOUND)
+                .toList();
+    }
 
-List<String> listDeviceIds(RoaringBitmap indexes) { return indexes.stream().mapToObj(this::getDeviceId).toList(); }
+    List<String> listDeviceIds(RoaringBitmap indexes) {
+        return indexes.stream().mapToObj(this::getDeviceId).toList();
+    }
 
-/** Finds the devices whose home, substation or feeder is one of {@code names}. */
+    /** Finds the devices whose home, substation or feeder is one of {@code names}. */
     public LabelMatch matchLabels(DeviceField field, Collection<String> names) {
         Set<String> regions = new TreeSet<>();
         var matchedValues = new RoaringBitmap();

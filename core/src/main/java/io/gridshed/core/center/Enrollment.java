@@ -1,11 +1,9 @@
 package io.gridshed.core.center;
 
-import com.google.common.collect.Sets;
-import java.util.function.IntSupplier;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
@@ -17,8 +15,6 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -31,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,25 +39,29 @@ import org.roaringbitmap.RoaringBitmap;
  * enrollment.
  */
 final class Enrollment {
-    
 
     private final DeviceDirectory directory;
     private final CellTable cells;
     private final Outbox outbox;
     private final RestrictionCoverage coverage;
-private final IntSupplier entryVersion;
+    private final IntSupplier entryVersion;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
     /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
     /** @param entryVersion the format version of the entry that is being applied */
-Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionCoverage coverage, IntSupplier entryVersion) {
+    Enrollment(
+            DeviceDirectory directory,
+            CellTable cells,
+            Outbox outbox,
+            RestrictionCoverage coverage,
+            IntSupplier entryVersion) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.coverage = coverage;
-this.entryVersion = entryVersion;
+        this.entryVersion = entryVersion;
     }
 
     /** Skips devices that belong to another region, and then returns a refusal that names them. */
@@ -69,7 +70,7 @@ this.entryVersion = entryVersion;
         var enrolled = new RoaringBitmap();
         List<TransferRecord> returning = new ArrayList<>();
         List<String> skippedIds = new ArrayList<>();
-Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
+        Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
         for (DeviceRecord device : batch.getDevicesList()) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {
@@ -88,7 +89,7 @@ Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
                 continue;
             }
             earlierRecords.put(index, directory.getRecord(index));
-directory.updateAttributes(index, device);
+            directory.updateAttributes(index, device);
             switch (directory.getOwnership(index)) {
                 case DEVICE_OWNERSHIP_RELEASING ->
                     directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);
@@ -98,9 +99,12 @@ directory.updateAttributes(index, device);
             }
         }
         preserveEarlierRecords(earlierRecords);
-sendEnrollment(region, batch.getRequestId(), enrolled);
+        sendEnrollment(region, batch.getRequestId(), enrolled);
         sendAdoption(region, batch.getRequestId(), returning);
-updateFormerRegions("", directory.findDevices(Lists.transform(returning, record -> record.getDevice().getDeviceId())));
+        updateFormerRegions(
+                "",
+                directory.findDevices(
+                        Lists.transform(returning, record -> record.getDevice().getDeviceId())));
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
@@ -141,15 +145,17 @@ updateFormerRegions("", directory.findDevices(Lists.transform(returning, record 
     }
 
     /** Takes the second step of the moves and removals among {@code items}, which their source has confirmed. */
-void completeReleases(List<OutboxItem> items, List<TransferRecord> transferRecords, long nowMillis) {
-Map<String, TransferRecord> recordsById = new HashMap<>();
-transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
-items.stream().filter(item -> item.getChange().hasReleaseDevices()).forEach(item -> completeRelease(item, recordsById, nowMillis));
-}
+    void completeReleases(List<OutboxItem> items, List<TransferRecord> transferRecords, long nowMillis) {
+        Map<String, TransferRecord> recordsById = new HashMap<>();
+        transferRecords.forEach(record -> recordsById.put(record.getDevice().getDeviceId(), record));
+        items.stream()
+                .filter(item -> item.getChange().hasReleaseDevices())
+                .forEach(item -> completeRelease(item, recordsById, nowMillis));
+    }
 
-private void completeRelease(OutboxItem item, Map<String, TransferRecord> recordsById, long nowMillis) {
+    private void completeRelease(OutboxItem item, Map<String, TransferRecord> recordsById, long nowMillis) {
         Map<String, List<TransferRecord>> recordsByDestination = new TreeMap<>();
-Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
+        Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
         for (String deviceId : item.getChange().getReleaseDevices().getDeviceIdsList()) {
             // A cell that was rebuilt before the release has no record of the device.
             TransferRecord record = recordsById.computeIfAbsent(
@@ -160,8 +166,14 @@ Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
                             .setTransferMillis(nowMillis)
                             .build());
             int index = directory.findDeviceIndex(deviceId);
-record.getRestrictionsList().forEach(restriction -> coveredByRestrictionId.computeIfAbsent(restriction.getRestrictionId(), _ -> new RoaringBitmap()).add(index));
-record = record.toBuilder().setSourceRegion(item.getRegion()).clearRestrictions().build();
+            record.getRestrictionsList()
+                    .forEach(restriction -> coveredByRestrictionId
+                            .computeIfAbsent(restriction.getRestrictionId(), _ -> new RoaringBitmap())
+                            .add(index));
+            record = record.toBuilder()
+                    .setSourceRegion(item.getRegion())
+                    .clearRestrictions()
+                    .build();
             String destination = directory.getFinalRegion(index);
             if (destination.isEmpty()) {
                 directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_REMOVED, "");
@@ -173,7 +185,7 @@ record = record.toBuilder().setSourceRegion(item.getRegion()).clearRestrictions(
             }
         }
         coveredByRestrictionId.forEach(coverage::retainDevices);
-recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
+        recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
     }
 
     Decision rotateKeys(String requestId, RotateKeys request) {
@@ -187,8 +199,9 @@ recordsByDestination.forEach((destination, records) -> sendAdoption(destination,
             RoaringBitmap indexes = directory.findDevices(regionIds);
             indexes.stream().forEach(index -> directory.incrementKeyGeneration(index, request.getMinKeyGeneration()));
             sendEnrollment(region, requestId, indexes);
-});
-return Decisions.acceptForRegions(Sets.union(idsByRegion.keySet(), updateFormerRegions(requestId, directory.findDevices(deviceIds))));
+        });
+        return Decisions.acceptForRegions(
+                Sets.union(idsByRegion.keySet(), updateFormerRegions(requestId, directory.findDevices(deviceIds))));
     }
 
     /** Sends every device that {@code region} owns to a cell that has none. */
@@ -199,30 +212,34 @@ return Decisions.acceptForRegions(Sets.union(idsByRegion.keySet(), updateFormerR
     /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
     void sendAllRedirects(String region, String requestId) {
         sendRedirects(region, requestId, getDepartedDevices(region));
-}
+    }
 
-/** Records that {@code region} knows the devices without owning them, and tells it their present regions and keys. */
-void recoverDepartures(String region, List<String> deviceIds) {
-getDepartedDevices(region).or(directory.findDevices(deviceIds));
-sendAllRedirects(region, "");
-}
+    /** Records that {@code region} knows the devices without owning them, and tells it their present regions and keys. */
+    void recoverDepartures(String region, List<String> deviceIds) {
+        getDepartedDevices(region).or(directory.findDevices(deviceIds));
+        sendAllRedirects(region, "");
+    }
 
-/** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
-private Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
-Set<String> regions = new TreeSet<>();
-departedDevices.forEach((region, departed) -> {
-RoaringBitmap former = Bitmaps.filterBitmap(RoaringBitmap.and(departed, devices), index -> !directory.getRegion(index).equals(region));
-if (entryVersion.getAsInt() > 1 && !former.isEmpty()) {
-sendRedirects(region, requestId, former);
-regions.add(region);
-}
-});
-return regions;
-}
+    /** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
+    private Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
+        Set<String> regions = new TreeSet<>();
+        departedDevices.forEach((region, departed) -> {
+            RoaringBitmap former = Bitmaps.filterBitmap(
+                    RoaringBitmap.and(departed, devices),
+                    index -> !directory.getRegion(index).equals(region));
+            if (entryVersion.getAsInt() > 1 && !former.isEmpty()) {
+                sendRedirects(region, requestId, former);
+                regions.add(region);
+            }
+        });
+        return regions;
+    }
 
-private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
-for (ByteString chunk : encodeChunks(devices)) { outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk)); }
-}
+    private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
+        for (ByteString chunk : encodeChunks(devices)) {
+            outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
+        }
+    }
 
     /** Records that {@code region} holds {@code device}, which a cell has reported. Returns its directory index. */
     int recoverDevice(DeviceRecord device, String region) {
@@ -231,11 +248,11 @@ for (ByteString chunk : encodeChunks(devices)) { outbox.addItem(region, requestI
             return addDevice(device, region);
         }
         DeviceRecord earlier = directory.getRecord(index);
-if (!earlier.equals(device)) {
-directory.updateAttributes(index, device);
-preserveEarlierRecords(Map.of(index, earlier));
-}
-directory.setOwner(index, region);
+        if (!earlier.equals(device)) {
+            directory.updateAttributes(index, device);
+            preserveEarlierRecords(Map.of(index, earlier));
+        }
+        directory.setOwner(index, region);
         removedDevices.remove(device.getDeviceId());
         return index;
     }
@@ -261,8 +278,6 @@ directory.setOwner(index, region);
         }
     }
 
-    
-
     List<TransferRecord> listRemovedDevices() {
         return List.copyOf(removedDevices.values());
     }
@@ -285,20 +300,20 @@ directory.setOwner(index, region);
     }
 
     private int addDevice(DeviceRecord device, String region) {
-int index = directory.addDevice(device, region);
-coverage.coverNewDevice(device.getDeviceId(), index);
-return index;
-}
+        int index = directory.addDevice(device, region);
+        coverage.coverNewDevice(device.getDeviceId(), index);
+        return index;
+    }
 
-/** A change of a record alters neither the restrictions that cover the device, nor an item committed before it. */
-private void preserveEarlierRecords(Map<Integer, DeviceRecord> earlierRecords) {
-if (entryVersion.getAsInt() > 1 && !earlierRecords.isEmpty()) {
-coverage.retainHomeCoverage(earlierRecords);
-outbox.preserveRecords(earlierRecords);
-}
-}
+    /** A change of a record alters neither the restrictions that cover the device, nor an item committed before it. */
+    private void preserveEarlierRecords(Map<Integer, DeviceRecord> earlierRecords) {
+        if (entryVersion.getAsInt() > 1 && !earlierRecords.isEmpty()) {
+            coverage.retainHomeCoverage(earlierRecords);
+            outbox.preserveRecords(earlierRecords);
+        }
+    }
 
-private RoaringBitmap getDepartedDevices(String region) {
+    private RoaringBitmap getDepartedDevices(String region) {
         return departedDevices.computeIfAbsent(region, _ -> new RoaringBitmap());
     }
 
@@ -326,11 +341,16 @@ private RoaringBitmap getDepartedDevices(String region) {
             return;
         }
         AdoptDevices.Builder adoption = AdoptDevices.newBuilder().setEpoch(cells.drawEpoch());
-for (TransferRecord record : records) {
-int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
-directory.setOwner(index, region);
-adoption.addRecords(entryVersion.getAsInt() > 1 ? record.toBuilder().setDevice(directory.getRecord(index)).build() : record);
-}
+        for (TransferRecord record : records) {
+            int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
+            directory.setOwner(index, region);
+            adoption.addRecords(
+                    entryVersion.getAsInt() > 1
+                            ? record.toBuilder()
+                                    .setDevice(directory.getRecord(index))
+                                    .build()
+                            : record);
+        }
         outbox.addItem(region, requestId, OutboxItem.newBuilder().setAdoption(adoption));
     }
 
@@ -361,6 +381,4 @@ adoption.addRecords(entryVersion.getAsInt() > 1 ? record.toBuilder().setDevice(d
                         TreeMap::new,
                         Collectors.toList()));
     }
-
-    
 }

@@ -69,17 +69,24 @@ public final class EventTable {
     /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
     public static long getHardEndMillis(EventRecord event) {
         long newestMillis = computeHardEndMillis(event, event.getCancelMillis());
-return event.getSharesMap().values().stream().mapToLong(share -> {
-// A region that has refused the newest revision keeps its earlier hard end.
-boolean hasRefused = share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
-long hardEndMillis = hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
-return share.getLocalHardEndMillis() == 0 ? hardEndMillis : Math.min(hardEndMillis, share.getLocalHardEndMillis());
-}).max().orElse(newestMillis);
-}
+        return event.getSharesMap().values().stream()
+                .mapToLong(share -> {
+                    // A region that has refused the newest revision keeps its earlier hard end.
+                    boolean hasRefused =
+                            share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
+                    long hardEndMillis =
+                            hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
+                    return share.getLocalHardEndMillis() == 0
+                            ? hardEndMillis
+                            : Math.min(hardEndMillis, share.getLocalHardEndMillis());
+                })
+                .max()
+                .orElse(newestMillis);
+    }
 
-/** Returns a bound of the hard end that does not rely on what regions have refused or cancelled. */
-private static long getLatestHardEndMillis(EventRecord event) {
-return event.getSharesMap().values().stream()
+    /** Returns a bound of the hard end that does not rely on what regions have refused or cancelled. */
+    private static long getLatestHardEndMillis(EventRecord event) {
+        return event.getSharesMap().values().stream()
                 .mapToLong(Share::getHardEndMillis)
                 .reduce(computeHardEndMillis(event, event.getCancelMillis()), Math::max);
     }
@@ -183,7 +190,7 @@ return event.getSharesMap().values().stream()
     }
 
     /** @param isReversible false for an entry of format version 1, whose values stay even if every region refuses them */
-Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
+    Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
         EventRecord current = events.get(request.getEventId());
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -216,8 +223,10 @@ Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
         if (refusal.isPresent()) {
             return refusal.get();
         }
-        if (isReversible) { RefusedAmends.saveValues(current, event); }
-// Every open share scales by the same factor, so that no region takes over the part of a closed one.
+        if (isReversible) {
+            RefusedAmends.saveValues(current, event);
+        }
+        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
         long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
         long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
         RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
@@ -286,15 +295,21 @@ Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
                         .build());
-putEvent(RefusedAmends.revertRefusedAmends(requireNonNull(events.get(delivery.getEventId()))));
+        putEvent(RefusedAmends.revertRefusedAmends(requireNonNull(events.get(delivery.getEventId()))));
     }
 
     /** @param hardEndMillis the end of the ramp. A later cancel can only bring it forward. */
-void recordLocalCancel(String eventId, String region, long hardEndMillis) {
+    void recordLocalCancel(String eventId, String region, long hardEndMillis) {
         updateShare(
                 eventId,
                 region,
-                share -> share.toBuilder().setIsCancelledLocally(true).setLocalHardEndMillis(share.getLocalHardEndMillis() == 0 ? hardEndMillis : Math.min(hardEndMillis, share.getLocalHardEndMillis())).build());
+                share -> share.toBuilder()
+                        .setIsCancelledLocally(true)
+                        .setLocalHardEndMillis(
+                                share.getLocalHardEndMillis() == 0
+                                        ? hardEndMillis
+                                        : Math.min(hardEndMillis, share.getLocalHardEndMillis()))
+                        .build());
     }
 
     /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */

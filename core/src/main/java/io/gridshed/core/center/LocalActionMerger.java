@@ -1,62 +1,103 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.region.proto.LocalAuditRecord;
-import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+
 /** Merges the actions that operators took at a region's own API, each once and in order. */
 final class LocalActionMerger {
-private final CenterState center;
-private final int entryVersion;
+    private final CenterState center;
+    private final int entryVersion;
 
-LocalActionMerger(CenterState center, int entryVersion) {
-this.center = center;
-this.entryVersion = entryVersion;
-}
+    LocalActionMerger(CenterState center, int entryVersion) {
+        this.center = center;
+        this.entryVersion = entryVersion;
+    }
 
-void mergeAction(MergeLocalAction merge) {
-String region = merge.getCell().getRegion();
-CellTable cells = center.getCells();
-CellRecord.Builder cell = cells.getCell(region).toBuilder();
-LocalAuditRecord part = merge.getRecord();
-if (!cells.isCurrentCell(region, merge.getCell().getCellId()) || part.getSequence() != cell.getLocalActionSequence() + 1 || merge.getDeviceOffset() != cell.getStagedDeviceIdsCount()) { return; }
-cell.addAllStagedDeviceIds(part.getDeviceIdsList());
-if (!merge.getHasMoreDevices()) {
-applyRecord(region, part.toBuilder().clearDeviceIds().addAllDeviceIds(cell.getStagedDeviceIdsList()).build());
-cell.clearStagedDeviceIds().setLocalActionSequence(part.getSequence());
-}
-cells.putCell(cell.build());
-}
+    void mergeAction(MergeLocalAction merge) {
+        String region = merge.getCell().getRegion();
+        CellTable cells = center.getCells();
+        CellRecord.Builder cell = cells.getCell(region).toBuilder();
+        LocalAuditRecord part = merge.getRecord();
+        if (!cells.isCurrentCell(region, merge.getCell().getCellId())
+                || part.getSequence() != cell.getLocalActionSequence() + 1
+                || merge.getDeviceOffset() != cell.getStagedDeviceIdsCount()) {
+            return;
+        }
+        cell.addAllStagedDeviceIds(part.getDeviceIdsList());
+        if (!merge.getHasMoreDevices()) {
+            applyRecord(
+                    region,
+                    part.toBuilder()
+                            .clearDeviceIds()
+                            .addAllDeviceIds(cell.getStagedDeviceIdsList())
+                            .build());
+            cell.clearStagedDeviceIds().setLocalActionSequence(part.getSequence());
+        }
+        cells.putCell(cell.build());
+    }
 
-private void applyRecord(String region, LocalAuditRecord record) {
-AuditRecord.Builder audit = describeAction(region, record);
-// A cell that was restored from a backup lists the actions of its predecessor again.
-if (!center.getAuditLog().containsAction(audit)) {
-center.getAuditLog().appendRecord(audit);
-} else if (entryVersion > 1) {
-return;
-}
-LocalAction action = record.getAction();
-RestrictionTable restrictions = center.getRestrictions();
-switch (action.getActionCase()) {
-case CANCEL -> action.getCancel().getEventIdsList().forEach(eventId -> center.getEvents().recordLocalCancel(eventId, region, entryVersion > 1 ? record.getTimeMillis() + action.getCancel().getRampMillis() : 0));
-case ADD_RESTRICTION -> restrictions.mergeRestriction(CenterState.createRestrictionRecord(action.getAddRestriction(), action.getPrincipal(), region, record.getTimeMillis()), record.getDeviceIdsList());
-case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList().forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
-case RECORDED_ACTION, ACTION_NOT_SET -> {}
-}
-}
+    private void applyRecord(String region, LocalAuditRecord record) {
+        AuditRecord.Builder audit = describeAction(region, record);
+        // A cell that was restored from a backup lists the actions of its predecessor again.
+        if (!center.getAuditLog().containsAction(audit)) {
+            center.getAuditLog().appendRecord(audit);
+        } else if (entryVersion > 1) {
+            return;
+        }
+        LocalAction action = record.getAction();
+        RestrictionTable restrictions = center.getRestrictions();
+        switch (action.getActionCase()) {
+            case CANCEL ->
+                action.getCancel()
+                        .getEventIdsList()
+                        .forEach(eventId -> center.getEvents()
+                                .recordLocalCancel(
+                                        eventId,
+                                        region,
+                                        entryVersion > 1
+                                                ? record.getTimeMillis()
+                                                        + action.getCancel().getRampMillis()
+                                                : 0));
+            case ADD_RESTRICTION ->
+                restrictions.mergeRestriction(
+                        CenterState.createRestrictionRecord(
+                                action.getAddRestriction(), action.getPrincipal(), region, record.getTimeMillis()),
+                        record.getDeviceIdsList());
+            case REMOVE_RESTRICTIONS ->
+                action.getRemoveRestrictions()
+                        .getRestrictionIdsList()
+                        .forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
+            case RECORDED_ACTION, ACTION_NOT_SET -> {}
+        }
+    }
 
-private static AuditRecord.Builder describeAction(String region, LocalAuditRecord record) {
-LocalAction action = record.getAction();
-AuditRecord.Builder audit = AuditRecord.newBuilder().setTimeMillis(record.getTimeMillis()).setSite(region).setPrincipal(action.getPrincipal()).setRequestId(action.getRequestId());
-return switch (action.getActionCase()) {
-case CANCEL -> audit.setAction("cancel_event").setDetail(String.join(" ", action.getCancel().getEventIdsList()));
-case ADD_RESTRICTION -> audit.setAction("add_exemption").setDetail(action.getAddRestriction().getRestrictionId());
-case REMOVE_RESTRICTIONS -> audit.setAction("remove_exemption").setDetail(String.join(" ", action.getRemoveRestrictions().getRestrictionIdsList()));
-case NARROW_RESTRICTION_ID -> audit.setAction("remove_exemption").setDetail(action.getNarrowRestrictionId());
-case RECORDED_ACTION -> audit.setAction(action.getRecordedAction().getName()).setDetail(action.getRecordedAction().getDetail());
-case ACTION_NOT_SET -> audit.setAction("unknown");
-};
-}
+    private static AuditRecord.Builder describeAction(String region, LocalAuditRecord record) {
+        LocalAction action = record.getAction();
+        AuditRecord.Builder audit = AuditRecord.newBuilder()
+                .setTimeMillis(record.getTimeMillis())
+                .setSite(region)
+                .setPrincipal(action.getPrincipal())
+                .setRequestId(action.getRequestId());
+        return switch (action.getActionCase()) {
+            case CANCEL ->
+                audit.setAction("cancel_event")
+                        .setDetail(String.join(" ", action.getCancel().getEventIdsList()));
+            case ADD_RESTRICTION ->
+                audit.setAction("add_exemption")
+                        .setDetail(action.getAddRestriction().getRestrictionId());
+            case REMOVE_RESTRICTIONS ->
+                audit.setAction("remove_exemption")
+                        .setDetail(
+                                String.join(" ", action.getRemoveRestrictions().getRestrictionIdsList()));
+            case NARROW_RESTRICTION_ID ->
+                audit.setAction("remove_exemption").setDetail(action.getNarrowRestrictionId());
+            case RECORDED_ACTION ->
+                audit.setAction(action.getRecordedAction().getName())
+                        .setDetail(action.getRecordedAction().getDetail());
+            case ACTION_NOT_SET -> audit.setAction("unknown");
+        };
+    }
 }

@@ -1,19 +1,17 @@
 package io.gridshed.core.center;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.stream.Stream;
 import io.gridshed.core.region.proto.EnrollDevices;
-import static java.util.Objects.requireNonNull;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
-import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The registry changes that each region has yet to confirm, in the order in which it must apply them. An item leaves
@@ -33,22 +34,24 @@ public final class Outbox {
     public static final long SET_EPOCH_SEQUENCE = 1;
 
     /** Bounds an item and a batch, so that the transfer records of its releases fit in one log entry. */
-static final int MAX_DEVICE_COUNT = 10_000;
+    static final int MAX_DEVICE_COUNT = 10_000;
 
-/** What a device takes in a serialized list, for the size of a batch. */
-private static final int TYPICAL_DEVICE_BYTES = 32;
+    /** What a device takes in a serialized list, for the size of a batch. */
+    private static final int TYPICAL_DEVICE_BYTES = 32;
 
-private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
+    private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
     private final SetMultimap<String, ItemKey> keysByRequestId = LinkedHashMultimap.create();
-private Consumer<String> confirmationListener = _ -> {};
-private long lastSequence = SET_EPOCH_SEQUENCE;
+    private Consumer<String> confirmationListener = _ -> {};
+    private long lastSequence = SET_EPOCH_SEQUENCE;
 
     private record ItemKey(String region, long sequence) {}
 
-Outbox() {}
+    Outbox() {}
 
-/** Sets what the apply thread calls with the request identifier of each item that leaves. */
-public void setConfirmationListener(Consumer<String> listener) { confirmationListener = listener; }
+    /** Sets what the apply thread calls with the request identifier of each item that leaves. */
+    public void setConfirmationListener(Consumer<String> listener) {
+        confirmationListener = listener;
+    }
 
     /** Returns the first item of {@code region} with a sequence above {@code afterSequence}. */
     public Optional<OutboxItem> findNextItem(String region, long afterSequence) {
@@ -56,21 +59,25 @@ public void setConfirmationListener(Consumer<String> listener) { confirmationLis
     }
 
     /** Returns the items of {@code region} that follow {@code afterSequence} and fit in one message. */
-public List<OutboxItem> listNextBatch(String region, long afterSequence) {
-List<OutboxItem> batch = new ArrayList<>();
-int deviceCount = 0;
-for (OutboxItem item : getItems(region).tailMap(afterSequence, false).values()) {
-deviceCount += Math.max(1, estimateDeviceCount(item));
-if (deviceCount > MAX_DEVICE_COUNT && !batch.isEmpty()) { break; }
-batch.add(item);
-}
-return batch;
-}
+    public List<OutboxItem> listNextBatch(String region, long afterSequence) {
+        List<OutboxItem> batch = new ArrayList<>();
+        int deviceCount = 0;
+        for (OutboxItem item : getItems(region).tailMap(afterSequence, false).values()) {
+            deviceCount += Math.max(1, estimateDeviceCount(item));
+            if (deviceCount > MAX_DEVICE_COUNT && !batch.isEmpty()) {
+                break;
+            }
+            batch.add(item);
+        }
+        return batch;
+    }
 
-/** Returns whether {@code item} is unconfirmed, and none of its devices has changed since it was read. */
-public boolean isCurrent(OutboxItem item) { return item.equals(getItems(item.getRegion()).get(item.getSequence())); }
+    /** Returns whether {@code item} is unconfirmed, and none of its devices has changed since it was read. */
+    public boolean isCurrent(OutboxItem item) {
+        return item.equals(getItems(item.getRegion()).get(item.getSequence()));
+    }
 
-/** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
+    /** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
     public int countItems(Collection<String> regions, long maxSequence) {
         return regions.stream()
                 .mapToInt(region -> getItems(region).headMap(maxSequence, true).size())
@@ -81,10 +88,10 @@ public boolean isCurrent(OutboxItem item) { return item.equals(getItems(item.get
     public Set<String> findPendingRegions(String requestId) {
         Set<String> regions = new TreeSet<>();
         for (ItemKey key : keysByRequestId.get(requestId)) {
-OutboxItem item = requireNonNull(getItems(key.region()).get(key.sequence()));
-regions.add(item.getRegion());
-regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
-}
+            OutboxItem item = requireNonNull(getItems(key.region()).get(key.sequence()));
+            regions.add(item.getRegion());
+            regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
+        }
         regions.remove("");
         return regions;
     }
@@ -107,36 +114,49 @@ regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
     }
 
     /** Removes and returns the items of {@code region} up to {@code sequence}. */
-List<OutboxItem> removeItemsUpTo(String region, long sequence) {
-List<OutboxItem> items = List.copyOf(getItems(region).headMap(sequence, true).values());
-items.forEach(this::removeItem);
-return items;
-}
+    List<OutboxItem> removeItemsUpTo(String region, long sequence) {
+        List<OutboxItem> items =
+                List.copyOf(getItems(region).headMap(sequence, true).values());
+        items.forEach(this::removeItem);
+        return items;
+    }
 
     /** Makes the undelivered enrollments of devices that have just changed keep {@code earlierRecords}, by directory index. */
-void preserveRecords(Map<Integer, DeviceRecord> earlierRecords) {
-var changed = new RoaringBitmap();
-earlierRecords.keySet().forEach(changed::add);
-itemsByRegion.values().forEach(items -> items.replaceAll((_, item) -> {
-RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
-if (!RoaringBitmap.intersects(enrolled, changed)) { return item; }
-EnrollDevices.Builder preserved = EnrollDevices.newBuilder();
-RoaringBitmap.and(enrolled, changed).forEach((int index) -> preserved.addDevices(requireNonNull(earlierRecords.get(index))));
-return item.toBuilder().setEnrolledDevices(Bitmaps.encodeBitmap(RoaringBitmap.andNot(enrolled, changed)))
-.setCommittedRecords(item.getCommittedRecords().concat(preserved.build().toByteString())).build();
-}));
-}
+    void preserveRecords(Map<Integer, DeviceRecord> earlierRecords) {
+        var changed = new RoaringBitmap();
+        earlierRecords.keySet().forEach(changed::add);
+        itemsByRegion
+                .values()
+                .forEach(items -> items.replaceAll((_, item) -> {
+                    RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
+                    if (!RoaringBitmap.intersects(enrolled, changed)) {
+                        return item;
+                    }
+                    EnrollDevices.Builder preserved = EnrollDevices.newBuilder();
+                    RoaringBitmap.and(enrolled, changed)
+                            .forEach((int index) -> preserved.addDevices(requireNonNull(earlierRecords.get(index))));
+                    return item.toBuilder()
+                            .setEnrolledDevices(Bitmaps.encodeBitmap(RoaringBitmap.andNot(enrolled, changed)))
+                            .setCommittedRecords(item.getCommittedRecords()
+                                    .concat(preserved.build().toByteString()))
+                            .build();
+                }));
+    }
 
-/** Streams the records that the region has yet to confirm, and that may differ from those of the directory. */
-Stream<DeviceRecord> streamStoredRecords(String region) {
-return getItems(region).values().stream().flatMap(item -> Stream.concat(listCommittedRecords(item).stream(), item.getAdoption().getRecordsList().stream().map(TransferRecord::getDevice)));
-}
+    /** Streams the records that the region has yet to confirm, and that may differ from those of the directory. */
+    Stream<DeviceRecord> streamStoredRecords(String region) {
+        return getItems(region).values().stream()
+                .flatMap(item -> Stream.concat(
+                        listCommittedRecords(item).stream(),
+                        item.getAdoption().getRecordsList().stream().map(TransferRecord::getDevice)));
+    }
 
-static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
-return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArray(), "committed_records").getDevicesList();
-}
+    static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
+        return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArray(), "committed_records")
+                .getDevicesList();
+    }
 
-void removeItems(String region, Predicate<OutboxItem> filter) {
+    void removeItems(String region, Predicate<OutboxItem> filter) {
         getItems(region).values().stream().filter(filter).toList().forEach(this::removeItem);
     }
 
@@ -148,7 +168,9 @@ void removeItems(String region, Predicate<OutboxItem> filter) {
 
     void putItem(OutboxItem item) {
         getItems(item.getRegion()).put(item.getSequence(), item);
-if (!item.getRequestId().isEmpty()) { keysByRequestId.put(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence())); }
+        if (!item.getRequestId().isEmpty()) {
+            keysByRequestId.put(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()));
+        }
     }
 
     void restoreLastSequence(long sequence) {
@@ -156,20 +178,28 @@ if (!item.getRequestId().isEmpty()) { keysByRequestId.put(item.getRequestId(), n
     }
 
     private void removeItem(OutboxItem item) {
-getItems(item.getRegion()).remove(item.getSequence());
-if (keysByRequestId.remove(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()))) { confirmationListener.accept(item.getRequestId()); }
-}
+        getItems(item.getRegion()).remove(item.getSequence());
+        if (keysByRequestId.remove(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()))) {
+            confirmationListener.accept(item.getRequestId());
+        }
+    }
 
-private static int estimateDeviceCount(OutboxItem item) {
-return switch (item.getContentCase()) {
-case ENROLLED_DEVICES -> Bitmaps.decodeBitmap(item.getEnrolledDevices()).getCardinality() + item.getCommittedRecords().size() / TYPICAL_DEVICE_BYTES;
-case REDIRECTED_DEVICES -> Bitmaps.decodeBitmap(item.getRedirectedDevices()).getCardinality();
-case ADOPTION -> item.getAdoption().getRecordsCount();
-case CHANGE, CONTENT_NOT_SET -> Math.max(item.getChange().getReleaseDevices().getDeviceIdsCount(), item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
-};
-}
+    private static int estimateDeviceCount(OutboxItem item) {
+        return switch (item.getContentCase()) {
+            case ENROLLED_DEVICES ->
+                Bitmaps.decodeBitmap(item.getEnrolledDevices()).getCardinality()
+                        + item.getCommittedRecords().size() / TYPICAL_DEVICE_BYTES;
+            case REDIRECTED_DEVICES ->
+                Bitmaps.decodeBitmap(item.getRedirectedDevices()).getCardinality();
+            case ADOPTION -> item.getAdoption().getRecordsCount();
+            case CHANGE, CONTENT_NOT_SET ->
+                Math.max(
+                        item.getChange().getReleaseDevices().getDeviceIdsCount(),
+                        item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
+        };
+    }
 
-private NavigableMap<Long, OutboxItem> getItems(String region) {
+    private NavigableMap<Long, OutboxItem> getItems(String region) {
         return itemsByRegion.computeIfAbsent(region, _ -> new TreeMap<>());
     }
 }

@@ -1,28 +1,50 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.center.proto.Share;
-import io.gridshed.core.center.proto.EventRecord;
-import java.util.Collection;
 import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.Share;
+import java.util.Collection;
+
 /** Takes back the amends that no region applied, because the event was over there when they arrived. */
 final class RefusedAmends {
-private RefusedAmends() {}
+    private RefusedAmends() {}
 
-/** Stores the values of {@code current} in {@code amended}, until every region has answered. */
-static void saveValues(EventRecord current, EventRecord.Builder amended) {
-amended.addAmendedValuesBuilder().setAmendRevision(amended.getRevision()).setTargetWatts(current.getTargetWatts()).setStartMillis(current.getStartMillis()).setEndMillis(current.getEndMillis()).setRestoreWindowMillis(current.getRestoreWindowMillis()).setRampInMillis(current.getRampInMillis())
-.putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
-}
+    /** Stores the values of {@code current} in {@code amended}, until every region has answered. */
+    static void saveValues(EventRecord current, EventRecord.Builder amended) {
+        amended.addAmendedValuesBuilder()
+                .setAmendRevision(amended.getRevision())
+                .setTargetWatts(current.getTargetWatts())
+                .setStartMillis(current.getStartMillis())
+                .setEndMillis(current.getEndMillis())
+                .setRestoreWindowMillis(current.getRestoreWindowMillis())
+                .setRampInMillis(current.getRampInMillis())
+                .putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
+    }
 
-static EventRecord revertRefusedAmends(EventRecord event) {
-Collection<Share> shares = event.getSharesMap().values();
-if (event.getAmendedValuesCount() == 0 || shares.stream().anyMatch(EventTable::isUndelivered)) { return event; }
-int appliedRevision = shares.stream().mapToInt(Share::getAppliedRevision).max().orElse(0);
-EventRecord.Builder reverted = event.toBuilder().clearAmendedValues();
-event.getAmendedValuesList().stream().filter(values -> values.getAmendRevision() > appliedRevision).findFirst().ifPresent(values -> {
-reverted.setTargetWatts(values.getTargetWatts()).setStartMillis(values.getStartMillis()).setEndMillis(values.getEndMillis()).setRestoreWindowMillis(values.getRestoreWindowMillis()).setRampInMillis(values.getRampInMillis());
-values.getShareWattsMap().forEach((region, watts) -> reverted.putShares(region, event.getSharesOrThrow(region).toBuilder().setWatts(watts).build()));
-});
-return reverted.build();
-}
+    static EventRecord revertRefusedAmends(EventRecord event) {
+        Collection<Share> shares = event.getSharesMap().values();
+        if (event.getAmendedValuesCount() == 0 || shares.stream().anyMatch(EventTable::isUndelivered)) {
+            return event;
+        }
+        int appliedRevision =
+                shares.stream().mapToInt(Share::getAppliedRevision).max().orElse(0);
+        EventRecord.Builder reverted = event.toBuilder().clearAmendedValues();
+        event.getAmendedValuesList().stream()
+                .filter(values -> values.getAmendRevision() > appliedRevision)
+                .findFirst()
+                .ifPresent(values -> {
+                    reverted.setTargetWatts(values.getTargetWatts())
+                            .setStartMillis(values.getStartMillis())
+                            .setEndMillis(values.getEndMillis())
+                            .setRestoreWindowMillis(values.getRestoreWindowMillis())
+                            .setRampInMillis(values.getRampInMillis());
+                    values.getShareWattsMap()
+                            .forEach((region, watts) -> reverted.putShares(
+                                    region,
+                                    event.getSharesOrThrow(region).toBuilder()
+                                            .setWatts(watts)
+                                            .build()));
+                });
+        return reverted.build();
+    }
 }

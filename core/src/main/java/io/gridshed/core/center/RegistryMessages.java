@@ -1,103 +1,125 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.Lists;
-import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.Bitmaps;
 import com.google.common.collect.SetMultimap;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.RedirectDevices;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.AdoptDevices;
-import io.gridshed.core.region.proto.Fence;
-import io.gridshed.core.region.proto.RegistryChange;
-import java.util.ArrayList;
 import io.gridshed.core.center.proto.OutboxItem;
-import java.util.List;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.Fence;
+import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryBatch;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Turns outbox items into messages for a cell, and the cell's transfer records into what the center's log keeps. */
 public final class RegistryMessages {
-private final DeviceDirectory directory;
-private final RestrictionCoverage coverage;
+    private final DeviceDirectory directory;
+    private final RestrictionCoverage coverage;
 
-RegistryMessages(DeviceDirectory directory, RestrictionCoverage coverage) {
-this.directory = directory;
-this.coverage = coverage;
-}
+    RegistryMessages(DeviceDirectory directory, RestrictionCoverage coverage) {
+        this.directory = directory;
+        this.coverage = coverage;
+    }
 
-/** Builds one message for consecutive items of one region. For enrollments it reads only the directory. */
-public RegistryChange createMessage(List<OutboxItem> items, Fence fence) {
-List<RegistryChange> changes = items.stream().map(this::createChange).toList();
-RegistryChange.Builder message = changes.size() == 1 ? changes.getFirst().toBuilder()
-: RegistryChange.newBuilder().setCenterSequence(items.getLast().getSequence()).setBatch(RegistryBatch.newBuilder().addAllChanges(changes));
-return message.setFence(fence).build();
-}
+    /** Builds one message for consecutive items of one region. For enrollments it reads only the directory. */
+    public RegistryChange createMessage(List<OutboxItem> items, Fence fence) {
+        List<RegistryChange> changes = items.stream().map(this::createChange).toList();
+        RegistryChange.Builder message = changes.size() == 1
+                ? changes.getFirst().toBuilder()
+                : RegistryChange.newBuilder()
+                        .setCenterSequence(items.getLast().getSequence())
+                        .setBatch(RegistryBatch.newBuilder().addAllChanges(changes));
+        return message.setFence(fence).build();
+    }
 
-/** Removes from {@code records} what the center knows, so that they fit in one log entry. */
-public List<TransferRecord> reduceTransferRecords(List<TransferRecord> records) {
-if (records.isEmpty()) { return records; }
-SetMultimap<Integer, String> knownIds = findRestrictionIds(records);
-List<TransferRecord> reducedRecords = new ArrayList<>();
-for (TransferRecord record : records) {
-String deviceId = record.getDevice().getDeviceId();
-TransferRecord.Builder reduced = record.toBuilder().clearRestrictions().setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId));
-for (Restriction restriction : record.getRestrictionsList()) {
-if (!knownIds.containsEntry(directory.findDeviceIndex(deviceId), restriction.getRestrictionId())) {
-reduced.addRestrictionsBuilder().setRestrictionId(restriction.getRestrictionId());
-}
-}
-reducedRecords.add(reduced.build());
-}
-return reducedRecords;
-}
+    /** Removes from {@code records} what the center knows, so that they fit in one log entry. */
+    public List<TransferRecord> reduceTransferRecords(List<TransferRecord> records) {
+        if (records.isEmpty()) {
+            return records;
+        }
+        SetMultimap<Integer, String> knownIds = findRestrictionIds(records);
+        List<TransferRecord> reducedRecords = new ArrayList<>();
+        for (TransferRecord record : records) {
+            String deviceId = record.getDevice().getDeviceId();
+            TransferRecord.Builder reduced = record.toBuilder()
+                    .clearRestrictions()
+                    .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId));
+            for (Restriction restriction : record.getRestrictionsList()) {
+                if (!knownIds.containsEntry(directory.findDeviceIndex(deviceId), restriction.getRestrictionId())) {
+                    reduced.addRestrictionsBuilder().setRestrictionId(restriction.getRestrictionId());
+                }
+            }
+            reducedRecords.add(reduced.build());
+        }
+        return reducedRecords;
+    }
 
-private RegistryChange createChange(OutboxItem item) {
-RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());
-if (item.hasEnrolledDevices()) {
-EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
-for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) { enrollment.addDevices(directory.getRecord(index)); }
-Outbox.listCommittedRecords(item).forEach(record -> enrollment.addDevices(raiseKeyGeneration(record)));
-} else if (item.hasRedirectedDevices()) {
-change.setRedirectDevices(createRedirects(item));
-} else if (item.hasAdoption()) {
-change.setAdoptDevices(createAdoption(item.getAdoption()));
-}
-return change.build();
-}
+    private RegistryChange createChange(OutboxItem item) {
+        RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());
+        if (item.hasEnrolledDevices()) {
+            EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
+            for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
+                enrollment.addDevices(directory.getRecord(index));
+            }
+            Outbox.listCommittedRecords(item).forEach(record -> enrollment.addDevices(raiseKeyGeneration(record)));
+        } else if (item.hasRedirectedDevices()) {
+            change.setRedirectDevices(createRedirects(item));
+        } else if (item.hasAdoption()) {
+            change.setAdoptDevices(createAdoption(item.getAdoption()));
+        }
+        return change.build();
+    }
 
-/** A device that was removed, or has yet to move back, is sent to its last region, which has its newest state. */
-private RedirectDevices createRedirects(OutboxItem item) {
-RedirectDevices.Builder redirects = RedirectDevices.newBuilder();
-for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
-String destination = directory.getFinalRegion(index);
-if ((destination.isEmpty() || destination.equals(item.getRegion())) && !directory.getRegion(index).equals(item.getRegion())) { destination = directory.getRegion(index); }
-if (!destination.equals(item.getRegion())) { redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination); }
-}
-return redirects.build();
-}
+    /** A device that was removed, or has yet to move back, is sent to its last region, which has its newest state. */
+    private RedirectDevices createRedirects(OutboxItem item) {
+        RedirectDevices.Builder redirects = RedirectDevices.newBuilder();
+        for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
+            String destination = directory.getFinalRegion(index);
+            if ((destination.isEmpty() || destination.equals(item.getRegion()))
+                    && !directory.getRegion(index).equals(item.getRegion())) {
+                destination = directory.getRegion(index);
+            }
+            if (!destination.equals(item.getRegion())) {
+                redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination);
+            }
+        }
+        return redirects.build();
+    }
 
-/** Attaches the present restrictions, because one that came after the release may have gone to the source only. */
-private AdoptDevices createAdoption(AdoptDevices stored) {
-SetMultimap<Integer, String> restrictionIds = findRestrictionIds(stored.getRecordsList());
-AdoptDevices.Builder adoption = stored.toBuilder();
-for (TransferRecord.Builder record : adoption.getRecordsBuilderList()) {
-int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
-// Format version 1 stored only the identifier.
-boolean isReduced = record.getDevice().getAllFields().size() == 1;
-if (isReduced) { record.setDevice(directory.getRecord(index)); }
-for (String restrictionId : restrictionIds.get(index)) {
-record.addRestrictions(coverage.findRecord(restrictionId).orElseThrow().getRestriction().toBuilder().clearDeviceIds().clearHomeIds());
-}
-}
-return adoption.build();
-}
+    /** Attaches the present restrictions, because one that came after the release may have gone to the source only. */
+    private AdoptDevices createAdoption(AdoptDevices stored) {
+        SetMultimap<Integer, String> restrictionIds = findRestrictionIds(stored.getRecordsList());
+        AdoptDevices.Builder adoption = stored.toBuilder();
+        for (TransferRecord.Builder record : adoption.getRecordsBuilderList()) {
+            int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
+            // Format version 1 stored only the identifier.
+            boolean isReduced = record.getDevice().getAllFields().size() == 1;
+            if (isReduced) {
+                record.setDevice(directory.getRecord(index));
+            }
+            for (String restrictionId : restrictionIds.get(index)) {
+                record.addRestrictions(coverage.findRecord(restrictionId).orElseThrow().getRestriction().toBuilder()
+                        .clearDeviceIds()
+                        .clearHomeIds());
+            }
+        }
+        return adoption.build();
+    }
 
-private SetMultimap<Integer, String> findRestrictionIds(List<TransferRecord> records) {
-return coverage.findRestrictionIds(directory.findDevices(Lists.transform(records, record -> record.getDevice().getDeviceId())));
-}
+    private SetMultimap<Integer, String> findRestrictionIds(List<TransferRecord> records) {
+        return coverage.findRestrictionIds(directory.findDevices(
+                Lists.transform(records, record -> record.getDevice().getDeviceId())));
+    }
 
-/** A cell that learns of a device late must not accept a key that has been revoked since. */
-private DeviceRecord raiseKeyGeneration(DeviceRecord record) {
-return record.toBuilder().setKeyGeneration(directory.getKeyGeneration(directory.findDeviceIndex(record.getDeviceId()))).build();
-}
+    /** A cell that learns of a device late must not accept a key that has been revoked since. */
+    private DeviceRecord raiseKeyGeneration(DeviceRecord record) {
+        return record.toBuilder()
+                .setKeyGeneration(directory.getKeyGeneration(directory.findDeviceIndex(record.getDeviceId())))
+                .build();
+    }
 }

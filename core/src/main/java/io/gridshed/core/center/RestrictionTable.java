@@ -1,195 +1,258 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.region.proto.DeviceRecord;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceOwnership;
+import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
 import io.gridshed.core.region.proto.Restriction;
 import java.time.Instant;
-import io.gridshed.core.center.proto.DeviceOwnership;
-import java.util.stream.Collectors;
-import io.gridshed.core.region.Bitmaps;
-import com.google.common.collect.Sets;
-import java.util.List;
 import java.util.Collection;
-import io.gridshed.core.center.proto.RestrictionRecord;
-import org.roaringbitmap.RoaringBitmap;
-import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.region.proto.RegistryChange;
-import com.google.common.collect.ImmutableSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Adds and removes exemptions and operator opt-outs, and distributes them to the regions. Once a restriction covers a
  * device, it does so until it is removed or ends.
  */
 public final class RestrictionTable {
-private final DeviceDirectory directory;
-private final CellTable cells;
-private final Outbox outbox;
-private final EventTable events;
-private final RestrictionCoverage coverage;
-private final IntSupplier entryVersion;
+    private final DeviceDirectory directory;
+    private final CellTable cells;
+    private final Outbox outbox;
+    private final EventTable events;
+    private final RestrictionCoverage coverage;
+    private final IntSupplier entryVersion;
 
-/** @param entryVersion the format version of the entry that is being applied */
-RestrictionTable(DeviceDirectory directory, CellTable cells, Outbox outbox, EventTable events, RestrictionCoverage coverage, IntSupplier entryVersion) {
-this.directory = directory;
-this.cells = cells;
-this.outbox = outbox;
-this.events = events;
-this.coverage = coverage;
-this.entryVersion = entryVersion;
-}
+    /** @param entryVersion the format version of the entry that is being applied */
+    RestrictionTable(
+            DeviceDirectory directory,
+            CellTable cells,
+            Outbox outbox,
+            EventTable events,
+            RestrictionCoverage coverage,
+            IntSupplier entryVersion) {
+        this.directory = directory;
+        this.cells = cells;
+        this.outbox = outbox;
+        this.events = events;
+        this.coverage = coverage;
+        this.entryVersion = entryVersion;
+    }
 
-public Optional<RestrictionRecord> findRestriction(String restrictionId) { return coverage.findRecord(restrictionId); }
+    public Optional<RestrictionRecord> findRestriction(String restrictionId) {
+        return coverage.findRecord(restrictionId);
+    }
 
-/** Returns all restrictions, removed ones included, oldest first. */
-public List<RestrictionRecord> listRestrictions() { return coverage.listRecords(); }
+    /** Returns all restrictions, removed ones included, oldest first. */
+    public List<RestrictionRecord> listRestrictions() {
+        return coverage.listRecords();
+    }
 
-Decision addRestriction(String requestId, RestrictionRecord.Builder record) {
-Restriction restriction = record.getRestriction();
-Optional<Decision> refusal = checkRestriction(restriction, record.getCreatedMillis());
-if (refusal.isPresent()) { return refusal.get(); }
-coverage.addRecord(record);
-RoaringBitmap devices = coverage.findCoveredDevices(restriction.getRestrictionId());
-// A restored center recovers only what a region holds, so a restriction without a device waits for all.
-Set<String> regions = devices.isEmpty() ? cells.getRegions() : findRegions(devices);
-for (String region : cells.getRegions()) {
-sendRestriction(restriction, devices, region, regions.contains(region) ? requestId : "");
-}
-return Decisions.acceptForRegions(regions).toBuilder().setRestrictionId(restriction.getRestrictionId()).build();
-}
+    Decision addRestriction(String requestId, RestrictionRecord.Builder record) {
+        Restriction restriction = record.getRestriction();
+        Optional<Decision> refusal = checkRestriction(restriction, record.getCreatedMillis());
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
+        coverage.addRecord(record);
+        RoaringBitmap devices = coverage.findCoveredDevices(restriction.getRestrictionId());
+        // A restored center recovers only what a region holds, so a restriction without a device waits for all.
+        Set<String> regions = devices.isEmpty() ? cells.getRegions() : findRegions(devices);
+        for (String region : cells.getRegions()) {
+            sendRestriction(restriction, devices, region, regions.contains(region) ? requestId : "");
+        }
+        return Decisions.acceptForRegions(regions).toBuilder()
+                .setRestrictionId(restriction.getRestrictionId())
+                .build();
+    }
 
-/**
- * Records a restriction that a region holds, and sends it to the regions other than its site.
- *
- * @param homeDeviceIds the devices that the region has covered through their homes
- */
-void mergeRestriction(RestrictionRecord.Builder record, List<String> homeDeviceIds) {
-Restriction restriction = record.getRestriction();
-String restrictionId = restriction.getRestrictionId();
-RestrictionRecord existing = findRestriction(restrictionId).orElse(null);
-if (existing == null) {
-coverage.addRecord(record);
-} else if (existing.getIsRemoved()) {
-return;
-} else {
-RestrictionRecord.Builder merged = existing.toBuilder();
-Restriction known = existing.getRestriction();
-merged.getRestrictionBuilder()
-.addAllDeviceIds(subtractIds(restriction.getDeviceIdsList(), known.getDeviceIdsList()))
-.addAllHomeIds(subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
-coverage.putRecord(merged.build());
-}
-coverage.retainDevices(restrictionId, RoaringBitmap.or(directory.findDevices(homeDeviceIds), findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
-RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
-for (String region : cells.getRegions()) {
-if (!region.equals(record.getSite())) { sendRestriction(restriction, devices, region, ""); }
-}
-}
+    /**
+     * Records a restriction that a region holds, and sends it to the regions other than its site.
+     *
+     * @param homeDeviceIds the devices that the region has covered through their homes
+     */
+    void mergeRestriction(RestrictionRecord.Builder record, List<String> homeDeviceIds) {
+        Restriction restriction = record.getRestriction();
+        String restrictionId = restriction.getRestrictionId();
+        RestrictionRecord existing = findRestriction(restrictionId).orElse(null);
+        if (existing == null) {
+            coverage.addRecord(record);
+        } else if (existing.getIsRemoved()) {
+            return;
+        } else {
+            RestrictionRecord.Builder merged = existing.toBuilder();
+            Restriction known = existing.getRestriction();
+            merged.getRestrictionBuilder()
+                    .addAllDeviceIds(subtractIds(restriction.getDeviceIdsList(), known.getDeviceIdsList()))
+                    .addAllHomeIds(subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
+            coverage.putRecord(merged.build());
+        }
+        coverage.retainDevices(
+                restrictionId,
+                RoaringBitmap.or(
+                        directory.findDevices(homeDeviceIds),
+                        findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
+        RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
+        for (String region : cells.getRegions()) {
+            if (!region.equals(record.getSite())) {
+                sendRestriction(restriction, devices, region, "");
+            }
+        }
+    }
 
-/** Makes a known restriction cover {@code deviceIds} too, and tells the regions of those that it did not cover. */
-void extendRestriction(String restrictionId, Collection<String> deviceIds) {
-findRestriction(restrictionId).filter(record -> !record.getIsRemoved()).ifPresent(record -> {
-RoaringBitmap added = RoaringBitmap.andNot(directory.findDevices(deviceIds), coverage.findCoveredDevices(restrictionId));
-coverage.retainDevices(restrictionId, added);
-Restriction summary = record.getRestriction().toBuilder().clearHomeIds().clearDeviceIds().build();
-cells.getRegions().forEach(region -> sendRestriction(summary, added, region, ""));
-});
-}
+    /** Makes a known restriction cover {@code deviceIds} too, and tells the regions of those that it did not cover. */
+    void extendRestriction(String restrictionId, Collection<String> deviceIds) {
+        findRestriction(restrictionId).filter(record -> !record.getIsRemoved()).ifPresent(record -> {
+            RoaringBitmap added =
+                    RoaringBitmap.andNot(directory.findDevices(deviceIds), coverage.findCoveredDevices(restrictionId));
+            coverage.retainDevices(restrictionId, added);
+            Restriction summary = record.getRestriction().toBuilder()
+                    .clearHomeIds()
+                    .clearDeviceIds()
+                    .build();
+            cells.getRegions().forEach(region -> sendRestriction(summary, added, region, ""));
+        });
+    }
 
-/** Every region gets the removal, because a moved device may have carried the restriction there. */
-Decision removeRestriction(String requestId, String restrictionId) {
-RestrictionRecord record = findRestriction(restrictionId).orElse(null);
-if (record == null) { return Decisions.refuseAsUnknown("exemption_id", List.of(restrictionId)); }
-// A repeated removal covers no device any more, but must wait for the same regions.
-RoaringBitmap devices = RoaringBitmap.or(directory.findDevices(record.getRestriction().getDeviceIdsList()), directory.findHomeDevices(record.getRestriction().getHomeIdsList()), Bitmaps.decodeBitmap(record.getRetainedDevices()));
-Set<String> regions = findRegions(devices);
-coverage.putRecord(record.toBuilder().setIsRemoved(true).build());
-for (String region : cells.getRegions()) {
-outbox.addChange(region, regions.contains(region) ? requestId : "", RegistryChange.newBuilder().setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(restrictionId)));
-}
-return Decisions.acceptForRegions(regions).toBuilder().setRestrictionId(restrictionId).build();
-}
+    /** Every region gets the removal, because a moved device may have carried the restriction there. */
+    Decision removeRestriction(String requestId, String restrictionId) {
+        RestrictionRecord record = findRestriction(restrictionId).orElse(null);
+        if (record == null) {
+            return Decisions.refuseAsUnknown("exemption_id", List.of(restrictionId));
+        }
+        // A repeated removal covers no device any more, but must wait for the same regions.
+        RoaringBitmap devices = RoaringBitmap.or(
+                directory.findDevices(record.getRestriction().getDeviceIdsList()),
+                directory.findHomeDevices(record.getRestriction().getHomeIdsList()),
+                Bitmaps.decodeBitmap(record.getRetainedDevices()));
+        Set<String> regions = findRegions(devices);
+        coverage.putRecord(record.toBuilder().setIsRemoved(true).build());
+        for (String region : cells.getRegions()) {
+            outbox.addChange(
+                    region,
+                    regions.contains(region) ? requestId : "",
+                    RegistryChange.newBuilder()
+                            .setRemoveRestrictions(
+                                    RemoveRestrictions.newBuilder().addRestrictionIds(restrictionId)));
+        }
+        return Decisions.acceptForRegions(regions).toBuilder()
+                .setRestrictionId(restrictionId)
+                .build();
+    }
 
-/** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
-void recoverRemoval(String restrictionId) {
-if (findRestriction(restrictionId).isEmpty()) {
-coverage.addRecord(RestrictionRecord.newBuilder().setRestriction(Restriction.newBuilder().setRestrictionId(restrictionId)));
-}
-if (!findRestriction(restrictionId).orElseThrow().getIsRemoved()) { removeRestriction("", restrictionId); }
-}
+    /** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
+    void recoverRemoval(String restrictionId) {
+        if (findRestriction(restrictionId).isEmpty()) {
+            coverage.addRecord(RestrictionRecord.newBuilder()
+                    .setRestriction(Restriction.newBuilder().setRestrictionId(restrictionId)));
+        }
+        if (!findRestriction(restrictionId).orElseThrow().getIsRemoved()) {
+            removeRestriction("", restrictionId);
+        }
+    }
 
-/** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */
-void sendAllRestrictions(String region) {
-RemoveRestrictions.Builder removals = RemoveRestrictions.newBuilder();
-for (RestrictionRecord record : listRestrictions()) {
-String restrictionId = record.getRestriction().getRestrictionId();
-if (record.getIsRemoved()) {
-removals.addRestrictionIds(restrictionId);
-continue;
-}
-sendRestriction(record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, "");
-}
-if (removals.getRestrictionIdsCount() > 0) {
-outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
-}
-}
+    /** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */
+    void sendAllRestrictions(String region) {
+        RemoveRestrictions.Builder removals = RemoveRestrictions.newBuilder();
+        for (RestrictionRecord record : listRestrictions()) {
+            String restrictionId = record.getRestriction().getRestrictionId();
+            if (record.getIsRemoved()) {
+                removals.addRestrictionIds(restrictionId);
+                continue;
+            }
+            sendRestriction(record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, "");
+        }
+        if (removals.getRestrictionIdsCount() > 0) {
+            outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
+        }
+    }
 
-private Optional<Decision> checkRestriction(Restriction restriction, long nowMillis) {
-if (!restriction.getAcceptsUnenrolled()) {
-List<String> unknownDeviceIds = directory.listUnknownIds(restriction.getDeviceIdsList());
-if (!unknownDeviceIds.isEmpty()) { return Optional.of(Decisions.refuseAsUnknown("device_ids", unknownDeviceIds)); }
-List<String> unknownHomeIds = directory.matchLabels(DeviceField.HOME, restriction.getHomeIdsList()).unknownLabels();
-if (!unknownHomeIds.isEmpty()) { return Optional.of(Decisions.refuseAsUnknown("home_ids", unknownHomeIds)); }
-}
-String eventId = restriction.getEventId();
-if (!eventId.isEmpty() && events.findEvent(eventId).isEmpty()) { return Optional.of(Decisions.refuseAsUnknown("event_id", List.of(eventId))); }
-if (findRestriction(restriction.getRestrictionId()).isPresent()) {
-return Optional.of(Decisions.refuseAsConflict("exemption_id=" + restriction.getRestrictionId() + " already exists"));
-}
-if (restriction.getEndMillis() != 0 && restriction.getEndMillis() <= nowMillis) {
-return Optional.of(Decisions.refuseAsConflict("until=" + Instant.ofEpochMilli(restriction.getEndMillis()) + " is in the past"));
-}
-return Optional.empty();
-}
+    private Optional<Decision> checkRestriction(Restriction restriction, long nowMillis) {
+        if (!restriction.getAcceptsUnenrolled()) {
+            List<String> unknownDeviceIds = directory.listUnknownIds(restriction.getDeviceIdsList());
+            if (!unknownDeviceIds.isEmpty()) {
+                return Optional.of(Decisions.refuseAsUnknown("device_ids", unknownDeviceIds));
+            }
+            List<String> unknownHomeIds = directory
+                    .matchLabels(DeviceField.HOME, restriction.getHomeIdsList())
+                    .unknownLabels();
+            if (!unknownHomeIds.isEmpty()) {
+                return Optional.of(Decisions.refuseAsUnknown("home_ids", unknownHomeIds));
+            }
+        }
+        String eventId = restriction.getEventId();
+        if (!eventId.isEmpty() && events.findEvent(eventId).isEmpty()) {
+            return Optional.of(Decisions.refuseAsUnknown("event_id", List.of(eventId)));
+        }
+        if (findRestriction(restriction.getRestrictionId()).isPresent()) {
+            return Optional.of(
+                    Decisions.refuseAsConflict("exemption_id=" + restriction.getRestrictionId() + " already exists"));
+        }
+        if (restriction.getEndMillis() != 0 && restriction.getEndMillis() <= nowMillis) {
+            return Optional.of(Decisions.refuseAsConflict(
+                    "until=" + Instant.ofEpochMilli(restriction.getEndMillis()) + " is in the past"));
+        }
+        return Optional.empty();
+    }
 
-/**
- * A region gets all homes and all devices that were never enrolled, since it may get them later, and those of {@code devices}
- * that it holds or held last, unless their homes cover them.
- */
-private void sendRestriction(Restriction restriction, RoaringBitmap devices, String region, String requestId) {
-Restriction.Builder part = restriction.toBuilder().clearDeviceIds();
-if (restriction.getAcceptsUnenrolled()) { part.addAllUnownedDeviceIds(directory.listUnknownIds(restriction.getDeviceIdsList())); }
-for (int index : RoaringBitmap.andNot(devices, directory.findHomeDevices(restriction.getHomeIdsList()))) {
-if (!directory.getRegion(index).equals(region) || !isSentToRegion(index)) { continue; }
-if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
-part.addDeviceIds(directory.getDeviceId(index));
-} else {
-part.addUnownedDeviceIds(directory.getDeviceId(index));
-}
-}
-if (part.getDeviceIdsCount() + part.getUnownedDeviceIdsCount() + part.getHomeIdsCount() > 0) {
-outbox.addChange(region, requestId, RegistryChange.newBuilder().setAddRestriction(part));
-}
-}
+    /**
+     * A region gets all homes and all devices that were never enrolled, since it may get them later, and those of {@code devices}
+     * that it holds or held last, unless their homes cover them.
+     */
+    private void sendRestriction(Restriction restriction, RoaringBitmap devices, String region, String requestId) {
+        Restriction.Builder part = restriction.toBuilder().clearDeviceIds();
+        if (restriction.getAcceptsUnenrolled()) {
+            part.addAllUnownedDeviceIds(directory.listUnknownIds(restriction.getDeviceIdsList()));
+        }
+        for (int index : RoaringBitmap.andNot(devices, directory.findHomeDevices(restriction.getHomeIdsList()))) {
+            if (!directory.getRegion(index).equals(region) || !isSentToRegion(index)) {
+                continue;
+            }
+            if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
+                part.addDeviceIds(directory.getDeviceId(index));
+            } else {
+                part.addUnownedDeviceIds(directory.getDeviceId(index));
+            }
+        }
+        if (part.getDeviceIdsCount() + part.getUnownedDeviceIdsCount() + part.getHomeIdsCount() > 0) {
+            outbox.addChange(region, requestId, RegistryChange.newBuilder().setAddRestriction(part));
+        }
+    }
 
-/** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
-private RoaringBitmap findUndeliveredMembers(String region, List<String> homeIds) {
-Set<String> homes = ImmutableSet.copyOf(homeIds);
-return homes.isEmpty() ? new RoaringBitmap() : directory.findDevices(outbox.streamStoredRecords(region).filter(record -> homes.contains(record.getHomeId())).map(DeviceRecord::getDeviceId).toList());
-}
+    /** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
+    private RoaringBitmap findUndeliveredMembers(String region, List<String> homeIds) {
+        Set<String> homes = ImmutableSet.copyOf(homeIds);
+        return homes.isEmpty()
+                ? new RoaringBitmap()
+                : directory.findDevices(outbox.streamStoredRecords(region)
+                        .filter(record -> homes.contains(record.getHomeId()))
+                        .map(DeviceRecord::getDeviceId)
+                        .toList());
+    }
 
-private Set<String> findRegions(RoaringBitmap devices) {
-return devices.stream().filter(this::isSentToRegion).mapToObj(directory::getRegion).collect(Collectors.toCollection(TreeSet::new));
-}
+    private Set<String> findRegions(RoaringBitmap devices) {
+        return devices.stream()
+                .filter(this::isSentToRegion)
+                .mapToObj(directory::getRegion)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
 
-/** The last region of a removed device stores its restrictions, which would otherwise be lost with the center. */
-private boolean isSentToRegion(int index) { return entryVersion.getAsInt() > 1 || !directory.isRemoved(index); }
+    /** The last region of a removed device stores its restrictions, which would otherwise be lost with the center. */
+    private boolean isSentToRegion(int index) {
+        return entryVersion.getAsInt() > 1 || !directory.isRemoved(index);
+    }
 
-private static Set<String> subtractIds(List<String> ids, List<String> excludedIds) {
-return Sets.difference(ImmutableSet.copyOf(ids), ImmutableSet.copyOf(excludedIds));
-}
+    private static Set<String> subtractIds(List<String> ids, List<String> excludedIds) {
+        return Sets.difference(ImmutableSet.copyOf(ids), ImmutableSet.copyOf(excludedIds));
+    }
 }

@@ -43,7 +43,7 @@ public final class DeviceTable {
     private final Map<DeviceField, LabelIndex> labelIndexes =
             new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
     private final HomeIndex homeIndex = new HomeIndex();
-private volatile int publishedCount;
+    private volatile int publishedCount;
 
     /** Includes devices that are added but not yet published. */
     public DeviceIdTable getDeviceIds() {
@@ -70,8 +70,10 @@ private volatile int publishedCount;
         if (labelIndex != null && getValue(field, deviceIndex) != value) {
             labelIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value);
         }
-        if (field == DeviceField.HOME && getValue(field, deviceIndex) != value) { homeIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value); }
-columns[field.ordinal()].setValue(deviceIndex, value);
+        if (field == DeviceField.HOME && getValue(field, deviceIndex) != value) {
+            homeIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value);
+        }
+        columns[field.ordinal()].setValue(deviceIndex, value);
     }
 
     /** Sets the field to {@code value} if that is higher, both being unsigned. */
@@ -100,12 +102,15 @@ columns[field.ordinal()].setValue(deviceIndex, value);
     }
 
     /** Returns the owned devices whose {@code field} is one of {@code names}. This scans, except for homes. */
-public RoaringBitmap findDevicesByName(DeviceField field, Iterable<String> names) {
+    public RoaringBitmap findDevicesByName(DeviceField field, Iterable<String> names) {
         RoaringBitmap values = findNameValues(field, names);
         if (field == DeviceField.HOME) {
-return RoaringBitmap.bitmapOf(homeIndex.findDevices(values).stream().filter(deviceIndex -> deviceIndex < publishedCount && getValue(DeviceField.IS_OWNED, deviceIndex) != 0).toArray());
-}
-return values.isEmpty()
+            return RoaringBitmap.bitmapOf(homeIndex.findDevices(values).stream()
+                    .filter(deviceIndex ->
+                            deviceIndex < publishedCount && getValue(DeviceField.IS_OWNED, deviceIndex) != 0)
+                    .toArray());
+        }
+        return values.isEmpty()
                 ? new RoaringBitmap()
                 : findOwnedDevices(deviceIndex -> values.contains(getValue(field, deviceIndex)));
     }
@@ -116,9 +121,11 @@ return values.isEmpty()
     }
 
     /** Returns the devices of {@code homeIds}, owned or not. */
-public RoaringBitmap findHomeDevices(Iterable<String> homeIds) { return homeIndex.findDevices(findNameValues(DeviceField.HOME, homeIds)); }
+    public RoaringBitmap findHomeDevices(Iterable<String> homeIds) {
+        return homeIndex.findDevices(findNameValues(DeviceField.HOME, homeIds));
+    }
 
-/** Scans the published devices. */
+    /** Scans the published devices. */
     public RoaringBitmap findOwnedDevices(IntPredicate filter) {
         RoaringBitmapWriter<RoaringBitmap> writer =
                 RoaringBitmapWriter.writer().constantMemory().get();

@@ -121,6 +121,8 @@ final class EnrollmentApplier {
                     .map(Ownership::toBuilder)
                     .orElseGet(() -> createFirstOwnership(deviceIndex).addBoundaryMillis(0))
                     .setDestinationRegion(redirects.getDestinationRegions(position))
+                    .setRemovalEpoch(
+                            redirects.getDestinationRegions(position).isEmpty() ? data.header.getFenceEpoch() : 0)
                     .build());
         }
         data.devices.publishDevices();

@@ -1,6 +1,5 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
@@ -8,6 +7,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,11 +18,11 @@ import java.util.Set;
 final class LocalActionApplier {
     private final RegionData data;
     private final EntryContext context;
-private final int formatVersion;
+    private final int formatVersion;
 
     LocalActionApplier(RegionData data, EntryContext context, int formatVersion) {
-this.formatVersion = formatVersion;
-this.data = data;
+        this.formatVersion = formatVersion;
+        this.data = data;
         this.context = context;
     }
 
@@ -45,7 +45,9 @@ this.data = data;
     }
 
     private LocalAuditRecord applyNewAction(LocalAction action) {
-        LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder().setTimeMillis(context.timeMillis()).setAction(action);
+        LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
+                .setTimeMillis(context.timeMillis())
+                .setAction(action);
         switch (action.getActionCase()) {
             case CANCEL -> record.getActionBuilder().setCancel(cancelEvents(action.getCancel()));
             case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
@@ -56,15 +58,17 @@ this.data = data;
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         return data.auditLog.appendRecord(record);
-}
+    }
 
-/** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
-private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
-new RestrictionApplier(data, context).addRestriction(restriction);
-if (formatVersion > 1) {
-for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) { record.addDeviceIds(data.registry.getDeviceId(deviceIndex)); }
-}
-}
+    /** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
+    private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
+        new RestrictionApplier(data, context).addRestriction(restriction);
+        if (formatVersion > 1) {
+            for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) {
+                record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
+            }
+        }
+    }
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */
     private LocalCancel cancelEvents(LocalCancel cancel) {

@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class LocalAuditLog {
     }
 
     LocalAuditRecord appendRecord(LocalAuditRecord.Builder record) {
-record.setSequence(getLastSequence() + 1)
+        record.setSequence(getLastSequence() + 1)
                 .setPreviousHash(
                         records.isEmpty()
                                 ? ByteString.EMPTY

@@ -125,11 +125,12 @@ public final class RegionInputs {
                 checkSameLength(
                         "destination_regions", redirects.getDestinationRegionsCount(), redirects.getDevicesCount());
             }
-            case BATCH -> change.getBatch().getChangesList().forEach(part -> {
-checkArgument(!part.hasBatch(), "center_sequence=%s is a nested batch", part.getCenterSequence());
-checkRegistryChange(part);
-});
-case PUT_PROGRAM -> checkProgram(change.getPutProgram());
+            case BATCH ->
+                change.getBatch().getChangesList().forEach(part -> {
+                    checkArgument(!part.hasBatch(), "center_sequence=%s is a nested batch", part.getCenterSequence());
+                    checkRegistryChange(part);
+                });
+            case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD, RELEASE_DEVICES, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");

@@ -64,7 +64,7 @@ public final class RegionStateMachine implements RegionState {
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
         ControlResult result = checkAndApply(logIndex, entry);
         data.restrictions.refreshIndexes();
-ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
+        ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
         data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
         notifyListeners(data.shadows.drainChangedDevices(), changedEvents);
         return result;
@@ -230,7 +230,7 @@ ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
     }
 
     /** Returns a new bitmap of the owned devices of these homes. */
-public RoaringBitmap findHomeDevices(List<String> homeIds) {
+    public RoaringBitmap findHomeDevices(List<String> homeIds) {
         return data.devices.findDevicesByName(DeviceField.HOME, homeIds);
     }
 
@@ -300,7 +300,8 @@ public RoaringBitmap findHomeDevices(List<String> homeIds) {
                 yield success;
             }
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
-            case LOCAL_ACTION -> new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
+            case LOCAL_ACTION ->
+                new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };

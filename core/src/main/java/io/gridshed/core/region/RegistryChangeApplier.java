@@ -1,11 +1,11 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SetEpoch;
@@ -25,21 +25,27 @@ final class RegistryChangeApplier {
     }
 
     ControlResult applyChange(RegistryChange change) {
-return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change)).toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence()).build();
-}
+        return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
+                .toBuilder()
+                        .setLastLocalActionSequence(data.auditLog.getLastSequence())
+                        .build();
+    }
 
-private ControlResult applyBatch(RegistryBatch batch) {
-ControlResult.Builder result = context.createResult();
-for (RegistryChange change : batch.getChangesList()) {
-// An earlier change may have raised the epoch.
-ControlResult part = new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
-if (part.getRejection() != Rejection.REJECTION_NONE) { return part; }
-result.addAllTransferRecords(part.getTransferRecordsList());
-}
-return result.build();
-}
+    private ControlResult applyBatch(RegistryBatch batch) {
+        ControlResult.Builder result = context.createResult();
+        for (RegistryChange change : batch.getChangesList()) {
+            // An earlier change may have raised the epoch.
+            ControlResult part =
+                    new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
+            if (part.getRejection() != Rejection.REJECTION_NONE) {
+                return part;
+            }
+            result.addAllTransferRecords(part.getTransferRecordsList());
+        }
+        return result.build();
+    }
 
-private ControlResult applyOnce(RegistryChange change) {
+    private ControlResult applyOnce(RegistryChange change) {
         if (change.getCenterSequence() <= data.header.getLastCenterSequence()) {
             ControlResult.Builder result = context.createResult();
             new EnrollmentApplier(data, context).addTransferRecords(change.getReleaseDevices(), result);
@@ -85,7 +91,8 @@ private ControlResult applyOnce(RegistryChange change) {
                         change.getRemoveRestrictions().getRestrictionIdsList());
             case REVOKE_TOKENS ->
                 data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
-            case BATCH, CHANGE_NOT_SET -> throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
+            case BATCH, CHANGE_NOT_SET ->
+                throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
         }
         return result.build();
     }

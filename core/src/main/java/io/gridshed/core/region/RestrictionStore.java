@@ -1,14 +1,14 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.Sets;
-import io.gridshed.core.device.DeviceRegistry;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.LinkedHashMultimap;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.collect.ImmutableList.toImmutableList;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -31,7 +31,10 @@ final class RestrictionStore {
     record ActiveRestriction(Restriction restriction, RoaringBitmap devices) {
         /** Returns the restriction without its lists. */
         Restriction getSummary() {
-            return restriction.toBuilder().clearHomeIds().clearUnownedDeviceIds().build();
+            return restriction.toBuilder()
+                    .clearHomeIds()
+                    .clearUnownedDeviceIds()
+                    .build();
         }
     }
 
@@ -48,9 +51,9 @@ final class RestrictionStore {
     private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
     private final Set<String> removedIds = new LinkedHashSet<>();
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
-private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
-private final EventStore events;
-private boolean areIndexesStale;
+    private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
+    private final EventStore events;
+    private boolean areIndexesStale;
     private volatile long earliestEndMillis = Long.MAX_VALUE;
 
     RestrictionStore(EventStore events) {
@@ -94,8 +97,11 @@ private boolean areIndexesStale;
                 .clearDeviceIds()
                 .clearHomeIds()
                 .addAllHomeIds(uniteIds(previous.restriction().getHomeIdsList(), added.getHomeIdsList()))
-.clearUnownedDeviceIds().addAllUnownedDeviceIds(uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList())).build();
-indexLists(added);
+                .clearUnownedDeviceIds()
+                .addAllUnownedDeviceIds(
+                        uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
+                .build();
+        indexLists(added);
         restrictions.put(
                 restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
         Effect effect = Effect.fromRestriction(merged);
@@ -105,21 +111,29 @@ indexLists(added);
     }
 
     /** Adds each of {@code devices} to the restrictions that name it or its home. */
-void coverDevices(RoaringBitmap devices, DeviceRegistry registry) {
-refreshIndexes();
-if (idsByHome.isEmpty() && idsByUnownedDevice.isEmpty()) { return; }
-Map<String, RoaringBitmap> devicesById = new HashMap<>();
-for (int deviceIndex : devices) {
-Sets.union(idsByHome.get(registry.getHomeId(deviceIndex)), idsByUnownedDevice.get(registry.getDeviceId(deviceIndex))).forEach(id -> devicesById.computeIfAbsent(id, _ -> new RoaringBitmap()).add(deviceIndex));
-}
-devicesById.forEach((id, covered) -> addRestriction(requireNonNull(restrictions.get(id)).getSummary(), covered));
-}
+    void coverDevices(RoaringBitmap devices, DeviceRegistry registry) {
+        refreshIndexes();
+        if (idsByHome.isEmpty() && idsByUnownedDevice.isEmpty()) {
+            return;
+        }
+        Map<String, RoaringBitmap> devicesById = new HashMap<>();
+        for (int deviceIndex : devices) {
+            Sets.union(
+                            idsByHome.get(registry.getHomeId(deviceIndex)),
+                            idsByUnownedDevice.get(registry.getDeviceId(deviceIndex)))
+                    .forEach(id -> devicesById
+                            .computeIfAbsent(id, _ -> new RoaringBitmap())
+                            .add(deviceIndex));
+        }
+        devicesById.forEach((id, covered) ->
+                addRestriction(requireNonNull(restrictions.get(id)).getSummary(), covered));
+    }
 
-/** Removes restrictions for good, also those that have not arrived yet. */
+    /** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
         removedIds.addAll(restrictionIds);
         restrictionIds.forEach(restrictions::remove);
-areIndexesStale = true;
+        areIndexesStale = true;
     }
 
     /** Drops devices that left the region. Their restrictions travel in their transfer records. */
@@ -127,7 +141,7 @@ areIndexesStale = true;
         restrictions.replaceAll((_, active) -> RoaringBitmap.intersects(active.devices(), removedDevices)
                 ? new ActiveRestriction(active.restriction(), RoaringBitmap.andNot(active.devices(), removedDevices))
                 : active);
-areIndexesStale = true;
+        areIndexesStale = true;
     }
 
     boolean isEndDue(long timeMillis) {
@@ -167,19 +181,23 @@ areIndexesStale = true;
     }
 
     /** Call this after each entry. Until then, the indexes still include what the entry has removed. */
-void refreshIndexes() { if (areIndexesStale) { rebuildIndexes(); } }
+    void refreshIndexes() {
+        if (areIndexesStale) {
+            rebuildIndexes();
+        }
+    }
 
-void rebuildIndexes() {
-areIndexesStale = false;
-idsByHome.clear();
-idsByUnownedDevice.clear();
+    void rebuildIndexes() {
+        areIndexesStale = false;
+        idsByHome.clear();
+        idsByUnownedDevice.clear();
         Map<Effect, RoaringBitmap> rebuilt = new HashMap<>();
         long endMillis = Long.MAX_VALUE;
         for (ActiveRestriction active : restrictions.values()) {
             rebuilt.computeIfAbsent(Effect.fromRestriction(active.restriction()), _ -> new RoaringBitmap())
                     .or(active.devices());
             endMillis = Math.min(endMillis, getEndMillis(active.restriction()));
-indexLists(active.restriction());
+            indexLists(active.restriction());
         }
         devicesByEffect.putAll(rebuilt);
         devicesByEffect.keySet().retainAll(rebuilt.keySet());
@@ -187,13 +205,17 @@ indexLists(active.restriction());
     }
 
     private void indexLists(Restriction restriction) {
-restriction.getHomeIdsList().forEach(homeId -> idsByHome.put(homeId, restriction.getRestrictionId()));
-restriction.getUnownedDeviceIdsList().forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
-}
+        restriction.getHomeIdsList().forEach(homeId -> idsByHome.put(homeId, restriction.getRestrictionId()));
+        restriction
+                .getUnownedDeviceIdsList()
+                .forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
+    }
 
-private static Set<String> uniteIds(List<String> first, List<String> second) { return ImmutableSet.<String>builder().addAll(first).addAll(second).build(); }
+    private static Set<String> uniteIds(List<String> first, List<String> second) {
+        return ImmutableSet.<String>builder().addAll(first).addAll(second).build();
+    }
 
-private static long getEndMillis(Restriction restriction) {
+    private static long getEndMillis(Restriction restriction) {
         return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();
     }
 }

@@ -22,12 +22,10 @@ import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** A center state with real region state machines, between which a test delivers each message explicitly. */
 final class CenterFixture {
@@ -105,28 +103,34 @@ final class CenterFixture {
 
     /** Delivers the first item of the region's outbox, and returns false if there is none. */
     boolean deliverNextItem(String region) {
-        return deliverItems(region, state.getOutbox().findNextItem(region, 0).stream().toList());
-}
+        return deliverItems(
+                region, state.getOutbox().findNextItem(region, 0).stream().toList());
+    }
 
-private boolean deliverItems(String region, List<OutboxItem> items) {
-if (items.isEmpty()) {
+    private boolean deliverItems(String region, List<OutboxItem> items) {
+        if (items.isEmpty()) {
             return false;
         }
         OutboxItemDelivered.Builder delivery = OutboxItemDelivered.newBuilder()
                 .setRegion(region)
                 .setCellId(getCell(region).getHeader().getCellId())
                 .setSequence(items.getLast().getSequence());
-        ControlResult result = sendChange(region, state.getMessages().createMessage(items, state.getCells().getFence(region)));
-mergeLocalActions(region);
-delivery.addAllTransferRecords(state.getMessages().reduceTransferRecords(result.getTransferRecordsList()));
+        ControlResult result = sendChange(
+                region,
+                state.getMessages().createMessage(items, state.getCells().getFence(region)));
+        mergeLocalActions(region);
+        delivery.addAllTransferRecords(state.getMessages().reduceTransferRecords(result.getTransferRecordsList()));
         applyEntry(CenterEntry.newBuilder().setItemDelivered(delivery));
         return true;
     }
 
-    RegistryChange createMessage(OutboxItem item) { return state.getMessages().createMessage(List.of(item), state.getCells().getFence(item.getRegion())); }
+    RegistryChange createMessage(OutboxItem item) {
+        return state.getMessages().createMessage(List.of(item), state.getCells().getFence(item.getRegion()));
+    }
 
-void deliverAllItems() {
-        while (REGIONS.stream().anyMatch(region -> deliverItems(region, state.getOutbox().listNextBatch(region, 0)))) {
+    void deliverAllItems() {
+        while (REGIONS.stream()
+                .anyMatch(region -> deliverItems(region, state.getOutbox().listNextBatch(region, 0)))) {
             nowMillis++;
         }
     }

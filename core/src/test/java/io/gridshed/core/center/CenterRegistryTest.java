@@ -71,19 +71,20 @@ class CenterRegistryTest {
     }
 
     @Test
-void revokesAKeyInEveryFormerRegion() {
-center.importDevices("west", "", "d1");
-releaseDevice(center, "d1", "north");
-center.deliverAllItems();
+    void revokesAKeyInEveryFormerRegion() {
+        center.importDevices("west", "", "d1");
+        releaseDevice(center, "d1", "north");
+        center.deliverAllItems();
 
-Decision rotation = center.submitRequest(OperatorRequest.newBuilder().setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
+        Decision rotation = center.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d1")));
 
-assertThat(center.getProgress(rotation).pendingRegions()).containsExactly("north", "west");
-center.deliverAllItems();
-assertThat(center.getCell("west").getRegistry().getKeyGeneration(0)).isEqualTo(1);
-}
+        assertThat(center.getProgress(rotation).pendingRegions()).containsExactly("north", "west");
+        center.deliverAllItems();
+        assertThat(center.getCell("west").getRegistry().getKeyGeneration(0)).isEqualTo(1);
+    }
 
-@Test
+    @Test
     void skipsAnImportedDeviceThatBelongsToAnotherRegion() {
         center.importDevices("west", "", "d1");
 

@@ -1,6 +1,5 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.AmendEvent;
@@ -12,6 +11,7 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
@@ -113,27 +113,30 @@ class EventReconciliationTest {
     }
 
     @Test
-void revertsAnExtensionThatArrivedAfterTheEnd() {
-Decision amend = amendEvent(AmendEvent.newBuilder().setEndMillis(END_MILLIS + 3_600_000).setTargetWatts(100));
-center.nowMillis = END_MILLIS + 1000;
-center.applyAtCell("north", RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
-center.restoreFromSnapshot();
-center.deliverEvents("north");
+    void revertsAnExtensionThatArrivedAfterTheEnd() {
+        Decision amend = amendEvent(
+                AmendEvent.newBuilder().setEndMillis(END_MILLIS + 3_600_000).setTargetWatts(100));
+        center.nowMillis = END_MILLIS + 1000;
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        center.restoreFromSnapshot();
+        center.deliverEvents("north");
 
-assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
-assertThat(getEvent().getEndMillis()).isEqualTo(END_MILLIS);
-assertThat(getEvent().getTargetWatts()).isEqualTo(200);
-assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(END_MILLIS);
-}
+        assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
+        assertThat(getEvent().getEndMillis()).isEqualTo(END_MILLIS);
+        assertThat(getEvent().getTargetWatts()).isEqualTo(200);
+        assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(END_MILLIS);
+    }
 
-@Test
-void endsWithTheRampOfARegionalCancel() {
-cancelLocally(60_000);
+    @Test
+    void endsWithTheRampOfARegionalCancel() {
+        cancelLocally(60_000);
 
-assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(center.nowMillis + 60_000);
-}
+        assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(center.nowMillis + 60_000);
+    }
 
-private EventRecord getEvent() {
+    private EventRecord getEvent() {
         return center.state.getEvents().findEvent("E1").orElseThrow();
     }
 

@@ -116,6 +116,20 @@ class RestoreTest {
                 .contains("restore_backup");
     }
 
+    @Test
+    void recoversARemovalFromACellThatWasRebuiltAfterIt() {
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        releaseDevice("d0", "");
+        fixture.deliverAllItems();
+        fixture.rebuildCell("north");
+
+        restoreSites(backup, Set.of(CENTER));
+
+        assertThat(fixture.findOwners("d0")).isEmpty();
+    }
+
     /** Changes the registry at random, and twice loses a random set of sites, which it restores from one backup. */
     @Property(seed = "1", tries = 300)
     void keepsOneOwnerWithTheHighestSequenceNumberAndEveryRecoverableExemption(@ForAll long seed) {

@@ -1,174 +1,193 @@
 package io.gridshed.core.center;
 
-import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.LocalAction;
-import java.util.Map;
-import io.gridshed.core.center.proto.OperatorRequest;
-import net.jqwik.api.Property;
-import java.util.Random;
-import io.gridshed.core.center.proto.Decision;
-import org.junit.jupiter.api.Test;
+import java.util.HashMap;
 import java.util.HashSet;
-import com.google.common.collect.Maps;
-import io.gridshed.core.center.proto.SnapshotRecord;
-import net.jqwik.api.ForAll;
-import java.util.Set;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
 class RestrictionCoverageTest {
-private static final List<String> DEVICE_IDS = List.of("d0", "d1", "d2", "d3");
-private static final List<String> HOME_IDS = List.of("", "h1", "h2", "h3");
+    private static final List<String> DEVICE_IDS = List.of("d0", "d1", "d2", "d3");
+    private static final List<String> HOME_IDS = List.of("", "h1", "h2", "h3");
 
-private final CenterFixture center = new CenterFixture();
+    private final CenterFixture center = new CenterFixture();
 
-@Test
-void coversADeviceThatLeftItsHomeThroughAMoveAReenrollmentAndARebuild() {
-center.importDevices("north", "h1", "moved", "reenrolled", "unmoved");
-exemptHome("x1", "h1");
-center.importDevices("north", "", "moved", "reenrolled", "unmoved");
-releaseDevice("moved", "south");
-releaseDevice("reenrolled", "");
-center.deliverAllItems();
-center.importDevices("north", "", "reenrolled");
-center.restoreFromSnapshot();
-center.rebuildCell("north");
+    @Test
+    void coversADeviceThatLeftItsHomeThroughAMoveAReenrollmentAndARebuild() {
+        center.importDevices("north", "h1", "moved", "reenrolled", "unmoved");
+        exemptHome("x1", "h1");
+        center.importDevices("north", "", "moved", "reenrolled", "unmoved");
+        releaseDevice("moved", "south");
+        releaseDevice("reenrolled", "");
+        center.deliverAllItems();
+        center.importDevices("north", "", "reenrolled");
+        center.restoreFromSnapshot();
+        center.rebuildCell("north");
 
-assertThat(center.isExempt("south", "moved")).isTrue();
-assertThat(center.isExempt("north", "reenrolled")).isTrue();
-assertThat(center.isExempt("north", "unmoved")).isTrue();
-}
+        assertThat(center.isExempt("south", "moved")).isTrue();
+        assertThat(center.isExempt("north", "reenrolled")).isTrue();
+        assertThat(center.isExempt("north", "unmoved")).isTrue();
+    }
 
-@Test
-void deliversEachPendingImportAsItWasCommitted() {
-center.importDevices("north", "h1", "d1");
-exemptHome("x1", "h1");
-center.importDevices("north", "h2", "d1");
-center.deliverAllItems();
+    @Test
+    void deliversEachPendingImportAsItWasCommitted() {
+        center.importDevices("north", "h1", "d1");
+        exemptHome("x1", "h1");
+        center.importDevices("north", "h2", "d1");
+        center.deliverAllItems();
 
-assertThat(center.isExempt("north", "d1")).isTrue();
-}
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
 
-@Test
-void keepsARegionalExemptionOfAHomeThatPendingImportsHaveEmptied() {
-center.importDevices("north", "h1", "d1");
-center.deliverAllItems();
-center.importDevices("north", "h1", "d2");
-center.importDevices("north", "h2", "d1", "d2");
-center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1")));
-center.deliverAllItems();
-center.rebuildCell("north");
+    @Test
+    void keepsARegionalExemptionOfAHomeThatPendingImportsHaveEmptied() {
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+        center.importDevices("north", "h1", "d2");
+        center.importDevices("north", "h2", "d1", "d2");
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setAddRestriction(
+                                Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1")));
+        center.deliverAllItems();
+        center.rebuildCell("north");
 
-assertThat(List.of("d1", "d2")).allMatch(deviceId -> center.isExempt("north", deviceId));
-}
+        assertThat(List.of("d1", "d2")).allMatch(deviceId -> center.isExempt("north", deviceId));
+    }
 
-@Test
-void coversADeviceFromItsFirstEnrollmentOn() {
-List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
-addRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1").setAcceptsUnenrolled(true));
-center.deliverAllItems();
-center.restoreCenter(backup);
-center.importDevices("north", "", "d1");
-center.deliverNextItem("north");
-assertThat(center.isExempt("north", "d1")).isTrue();
+    @Test
+    void coversADeviceFromItsFirstEnrollmentOn() {
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        addRestriction(Restriction.newBuilder()
+                .setRestrictionId("x1")
+                .addDeviceIds("d1")
+                .setAcceptsUnenrolled(true));
+        center.deliverAllItems();
+        center.restoreCenter(backup);
+        center.importDevices("north", "", "d1");
+        center.deliverNextItem("north");
+        assertThat(center.isExempt("north", "d1")).isTrue();
 
-center.rebuildCell("north");
-assertThat(center.isExempt("north", "d1")).isTrue();
-}
+        center.rebuildCell("north");
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
 
-@Test
-void recoversTheExemptionOfARemovedDevice() {
-center.importDevices("north", "", "d1");
-center.deliverAllItems();
-List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
-releaseDevice("d1", "");
-center.deliverAllItems();
-addRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
-center.deliverAllItems();
-center.restoreCenter(backup);
-center.importDevices("south", "", "d1");
-center.deliverAllItems();
+    @Test
+    void recoversTheExemptionOfARemovedDevice() {
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        releaseDevice("d1", "");
+        center.deliverAllItems();
+        addRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
+        center.deliverAllItems();
+        center.restoreCenter(backup);
+        center.importDevices("south", "", "d1");
+        center.deliverAllItems();
 
-assertThat(center.isExempt("south", "d1")).isTrue();
-}
+        assertThat(center.isExempt("south", "d1")).isTrue();
+    }
 
-@Test
-void recoversTheCoverageOfADeviceThatPassedThroughAnExemptHomeAfterTheBackup() {
-center.importDevices("north", "h1", "d1");
-exemptHome("x1", "h1");
-List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
-center.importDevices("north", "h1", "d2");
-center.importDevices("north", "h2", "d2");
-center.deliverAllItems();
-center.restoreCenter(backup);
-center.rebuildCell("north");
+    @Test
+    void recoversTheCoverageOfADeviceThatPassedThroughAnExemptHomeAfterTheBackup() {
+        center.importDevices("north", "h1", "d1");
+        exemptHome("x1", "h1");
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.importDevices("north", "h1", "d2");
+        center.importDevices("north", "h2", "d2");
+        center.deliverAllItems();
+        center.restoreCenter(backup);
+        center.rebuildCell("north");
 
-assertThat(center.isExempt("north", "d2")).isTrue();
-}
+        assertThat(center.isExempt("north", "d2")).isTrue();
+    }
 
-@Test
-void refusesAnIdentifierThatWasUsedAndRemovedAfterTheBackup() {
-center.importDevices("north", "h1", "d1");
-List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
-exemptHome("x1", "h1");
-center.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("x1"));
-center.deliverAllItems();
-center.restoreCenter(backup);
+    @Test
+    void refusesAnIdentifierThatWasUsedAndRemovedAfterTheBackup() {
+        center.importDevices("north", "h1", "d1");
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        exemptHome("x1", "h1");
+        center.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("x1"));
+        center.deliverAllItems();
+        center.restoreCenter(backup);
 
-assertThat(exemptHome("x1", "h1").getRefusal().getDetail()).contains("already exists");
-}
+        assertThat(exemptHome("x1", "h1").getRefusal().getDetail()).contains("already exists");
+    }
 
-@Property(seed = "1", tries = 500)
-void exemptsExactlyTheDevicesThatASequentialModelExempts(@ForAll long seed) {
-new RestrictionCoverageTest().compareWithModel(new Random(seed));
-}
+    @Property(seed = "1", tries = 500)
+    void exemptsExactlyTheDevicesThatASequentialModelExempts(@ForAll long seed) {
+        new RestrictionCoverageTest().compareWithModel(new Random(seed));
+    }
 
-private void compareWithModel(Random random) {
-Map<String, String> homeByDevice = new HashMap<>();
-Set<String> exemptHomeIds = new HashSet<>();
-Set<String> expectedIds = new HashSet<>();
-List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
-for (int step = 0; step < 60; step++) {
-String deviceId = DEVICE_IDS.get(random.nextInt(DEVICE_IDS.size()));
-String homeId = HOME_IDS.get(random.nextInt(HOME_IDS.size()));
-String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
-switch (random.nextInt(24)) {
-case 0, 1, 2, 3, 4, 5, 6 -> {
-if (!center.importDevices(region, homeId, deviceId).hasRefusal()) { homeByDevice.put(deviceId, homeId); }
-}
-case 7, 8 -> releaseDevice(deviceId, region);
-case 9 -> releaseDevice(deviceId, "");
-case 10 -> {
-if (!exemptHome("x" + step, homeId).hasRefusal()) { exemptHomeIds.add(homeId); }
-}
-case 11 -> center.rebuildCell(region);
-case 12 -> backup = center.state.captureSnapshot().toList();
-case 13 -> {
-center.deliverAllItems();
-center.restoreCenter(backup);
-}
-default -> center.deliverNextItem(region);
-}
-expectedIds.addAll(Maps.filterValues(homeByDevice, exemptHomeIds::contains).keySet());
-}
-for (String deviceId : DEVICE_IDS) {
-center.deliverAllItems();
-center.importDevices("north", "", deviceId);
-center.deliverAllItems();
-assertThat(center.isExempt(center.findOwners(deviceId).getFirst(), deviceId)).as(deviceId).isEqualTo(expectedIds.contains(deviceId));
-}
-}
+    private void compareWithModel(Random random) {
+        Map<String, String> homeByDevice = new HashMap<>();
+        Set<String> exemptHomeIds = new HashSet<>();
+        Set<String> expectedIds = new HashSet<>();
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        for (int step = 0; step < 60; step++) {
+            String deviceId = DEVICE_IDS.get(random.nextInt(DEVICE_IDS.size()));
+            String homeId = HOME_IDS.get(random.nextInt(HOME_IDS.size()));
+            String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
+            switch (random.nextInt(24)) {
+                case 0, 1, 2, 3, 4, 5, 6 -> {
+                    if (!center.importDevices(region, homeId, deviceId).hasRefusal()) {
+                        homeByDevice.put(deviceId, homeId);
+                    }
+                }
+                case 7, 8 -> releaseDevice(deviceId, region);
+                case 9 -> releaseDevice(deviceId, "");
+                case 10 -> {
+                    if (!exemptHome("x" + step, homeId).hasRefusal()) {
+                        exemptHomeIds.add(homeId);
+                    }
+                }
+                case 11 -> center.rebuildCell(region);
+                case 12 -> backup = center.state.captureSnapshot().toList();
+                case 13 -> {
+                    center.deliverAllItems();
+                    center.restoreCenter(backup);
+                }
+                default -> center.deliverNextItem(region);
+            }
+            expectedIds.addAll(
+                    Maps.filterValues(homeByDevice, exemptHomeIds::contains).keySet());
+        }
+        for (String deviceId : DEVICE_IDS) {
+            center.deliverAllItems();
+            center.importDevices("north", "", deviceId);
+            center.deliverAllItems();
+            assertThat(center.isExempt(center.findOwners(deviceId).getFirst(), deviceId))
+                    .as(deviceId)
+                    .isEqualTo(expectedIds.contains(deviceId));
+        }
+    }
 
-private Decision exemptHome(String restrictionId, String homeId) {
-return addRestriction(Restriction.newBuilder().setRestrictionId(restrictionId).addHomeIds(homeId));
-}
+    private Decision exemptHome(String restrictionId, String homeId) {
+        return addRestriction(
+                Restriction.newBuilder().setRestrictionId(restrictionId).addHomeIds(homeId));
+    }
 
-private Decision addRestriction(Restriction.Builder restriction) {
-return center.submitRequest(OperatorRequest.newBuilder().setAddRestriction(restriction));
-}
+    private Decision addRestriction(Restriction.Builder restriction) {
+        return center.submitRequest(OperatorRequest.newBuilder().setAddRestriction(restriction));
+    }
 
-private void releaseDevice(String deviceId, String destination) {
-center.submitRequest(OperatorRequest.newBuilder().setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
-}
+    private void releaseDevice(String deviceId, String destination) {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+    }
 }

@@ -121,15 +121,17 @@ public final class ControlLog implements ControlPlane {
     public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setRegistryChange(change));
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
-if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) { return commit; }
-return awaitEffect(commit, () -> {
-var devices = new RoaringBitmap();
-for (RegistryChange part : changes) {
-devices.or(findRestrictedDevices(part.getAddRestriction()));
-devices.or(findDevices(part.getReleaseDevices().getDeviceIdsList()));
-}
-return devices;
-});
+        if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
+            return commit;
+        }
+        return awaitEffect(commit, () -> {
+            var devices = new RoaringBitmap();
+            for (RegistryChange part : changes) {
+                devices.or(findRestrictedDevices(part.getAddRestriction()));
+                devices.or(findDevices(part.getReleaseDevices().getDeviceIdsList()));
+            }
+            return devices;
+        });
     }
 
     /** Commits an action of the region's own API, and completes when it is in effect. */
