@@ -110,6 +110,19 @@ groups:
         annotations:
           summary: "The API of {{ $labels.instance }} answered with status 500."
           runbook: the-api-answers-with-status-500
+      - alert: GridshedOpenAdrEventRefused
+        expr: gridshed_openadr_refused_events > 0 and on (instance) gridshed_log_leader == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "An event of the OpenADR server {{ $labels.server }} is not being followed."
+          runbook: an-openadr-event-is-not-followed
+      - alert: GridshedOpenAdrFailing
+        expr: rate(gridshed_openadr_runs_total{task!="reports",result="failure"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The OpenADR task {{ $labels.task }} keeps failing on {{ $labels.instance }}."
+          runbook: an-openadr-event-is-not-followed
       - alert: GridshedReadingsRefused
         expr: rate(gridshed_readings_unstorable_chunks_total[10m]) > 0
         for: 30m

@@ -99,6 +99,8 @@ public final class HttpServer implements AutoCloseable {
         List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
         allRoutes.addAll(ConsoleFiles.createRoutes());
         var server = new HttpServer(context, authenticator, allRoutes);
+        // Prometheus sees no increase in a series whose first sample is already 1.
+        allRoutes.forEach(route -> server.registerTimer(route, 500));
         server.javalin.start();
         server.connections.scheduleChecks(server.javalin.jettyServer().server().getScheduler());
         return server;
@@ -165,14 +167,18 @@ public final class HttpServer implements AutoCloseable {
             sendProblem(e, exchange);
         }
         connections.finishRequest(exchange);
-        sample.stop(metrics.timer(
+        sample.stop(registerTimer(route, exchange.statusCode()));
+    }
+
+    private Timer registerTimer(Route route, int statusCode) {
+        return metrics.timer(
                 "gridshed.http.requests",
                 "method",
                 route.method(),
                 "route",
                 route.path(),
                 "status",
-                Integer.toString(exchange.statusCode())));
+                Integer.toString(statusCode));
     }
 
     private @Nullable Principal authorizeRequest(Route route, Context exchange) {

@@ -84,6 +84,12 @@ class HttpServerTest {
         context.close();
     }
 
+    @Test
+    void exportsTheCountOfStatus500BeforeTheFirstOne() {
+        assertThat(context.metrics().scrape())
+                .contains("gridshed_http_requests_seconds_count{method=\"POST\",route=\"/change\",status=\"500\"} 0");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '#',

@@ -16,6 +16,7 @@ import io.gridshed.center.service.TokenService;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.results.ResultVersion;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** The OpenADR subsystem of one center node. Every node serves the routes; the leader applies steps and polls. */
 public final class OpenAdr implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OpenAdr.class);
+    private static final String REFUSED_EVENTS_METRIC = "gridshed.openadr.refused.events";
     private static final Duration STEP_CHECK_INTERVAL = Duration.ofMillis(250);
 
     private final NodeContext context;
@@ -90,10 +92,14 @@ public final class OpenAdr implements AutoCloseable {
         routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports)).createRoutes());
         routes.addAll(new TokenEndpoint(context, tokens::isTokenRevoked).createRoutes());
         scheduleTask("steps", "", STEP_CHECK_INTERVAL, this::applySteps);
+        if (settings.servers().isEmpty()) {
+            // Every center exports the metrics of the alert rules.
+            Gauge.builder(REFUSED_EVENTS_METRIC, () -> 0).tag("server", "").register(context.metrics());
+        }
         settings.servers().forEach((name, server) -> {
             var poller = new EventPoller(name, settings, createClient(server), replica, store, dispatcher);
-            var failureCount = requireNonNull(context.metrics()
-                    .gauge("gridshed.openadr.refused.events", Tags.of("server", name), new AtomicInteger()));
+            var failureCount = requireNonNull(
+                    context.metrics().gauge(REFUSED_EVENTS_METRIC, Tags.of("server", name), new AtomicInteger()));
             scheduleTask("poll", name, server.pollInterval(), () -> {
                 try {
                     poller.pollEvents();
