@@ -22,6 +22,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.verification.Verifier;
@@ -249,6 +250,11 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         throw new UnsupportedOperationException("The verifier appends no rounds");
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
+        throw new UnsupportedOperationException("The verifier appends no waivers");
     }
 
     @Override

@@ -46,6 +46,7 @@ final class OverlapIndex {
     private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
     private long indexedLogIndex = -1;
     private long holdoutKey;
+    private long waivedCount;
 
     OverlapIndex(RegionState state) {
         this.state = state;
@@ -55,6 +56,12 @@ final class OverlapIndex {
     synchronized long getHoldoutKey() {
         indexEvents();
         return holdoutKey;
+    }
+
+    /** Returns the number of waived devices, summed over all events. */
+    synchronized long getWaivedCount() {
+        indexEvents();
+        return waivedCount;
     }
 
     /** Returns how many unfinished events have used each of {@code devices}. */
@@ -90,16 +97,18 @@ final class OverlapIndex {
         if (appliedIndex == indexedLogIndex) {
             return;
         }
+        waivedCount = 0;
         long unusedKey = state.getEpoch();
         HoldoutDesign shared = null;
         for (RegionEvent event : state.getEvents()) {
             if (event.selectedDevices().isEmpty()) {
                 continue;
             }
+            RoaringBitmap waived = state.getUsage(event.getEventId()).waivedDevices();
+            waivedCount += waived.getLongCardinality();
             Contribution previous = contributionsByEventId.get(event.getEventId());
             if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
                 shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
-                RoaringBitmap waived = state.getUsage(event.getEventId()).waivedDevices();
                 if (previous == null || previous.event() != event || previous.waived() != waived) {
                     var next = new Contribution(event, waived, findUsedDevices(event), findHoldout(event));
                     replaceContribution(previous, next);

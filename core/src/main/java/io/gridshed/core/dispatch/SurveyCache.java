@@ -17,7 +17,8 @@ final class SurveyCache {
 
     private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
-    private record Entry(EventScope scope, CandidateSurvey survey) {}
+    /** A waiver discards the entry, since it can end the rest of many devices at once. */
+    private record Entry(EventScope scope, long waivedCount, CandidateSurvey survey) {}
 
     private final RegionState state;
     private final OverlapIndex overlaps;
@@ -31,15 +32,17 @@ final class SurveyCache {
 
     CandidateSurvey getSurvey(DeviceReports reports, EventSpec spec) {
         Entry entry = isWholeRegion(spec) ? regionEntry : scopedEntry;
-        return entry != null && entry.scope().equals(spec.getScope()) && isCurrent(entry.survey(), reports.nowMillis())
+        return entry != null && entry.scope().equals(spec.getScope()) && isCurrent(entry, reports.nowMillis())
                 ? entry.survey()
                 : refreshSurvey(reports, spec);
     }
 
     CandidateSurvey refreshSurvey(DeviceReports reports, EventSpec spec) {
         long holdoutKey = overlaps.getHoldoutKey();
+        long waivedCount = overlaps.getWaivedCount();
         CandidateScan scan = CandidateScan.scanScope(state, overlaps, reports, spec, new RoaringBitmap());
-        var entry = new Entry(spec.getScope(), CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, 0));
+        var entry = new Entry(
+                spec.getScope(), waivedCount, CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, 0));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
         } else {
@@ -48,12 +51,14 @@ final class SurveyCache {
         return entry.survey();
     }
 
-    private boolean isCurrent(CandidateSurvey survey, long nowMillis) {
+    private boolean isCurrent(Entry entry, long nowMillis) {
+        CandidateSurvey survey = entry.survey();
         long lifetimeMillis = Math.min(
                 MAXIMUM_LIFETIME_MILLIS,
                 survey.strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
-                && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey();
+                && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
+                && entry.waivedCount() == overlaps.getWaivedCount();
     }
 
     private static boolean isWholeRegion(EventSpec spec) {

@@ -18,6 +18,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
@@ -94,6 +95,11 @@ public final class ControlLog implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return appendEntry(entry -> entry.setRound(round));
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
+        return appendEntry(entry -> entry.setUsageWaiver(waiver));
     }
 
     @Override

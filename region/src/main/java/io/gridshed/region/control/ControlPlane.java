@@ -3,6 +3,7 @@ package io.gridshed.region.control;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,6 +35,9 @@ public interface ControlPlane {
      * failure the outcome is unknown; it is safe to plan the same round number again.
      */
     CompletableFuture<ControlResult> appendRound(RoundEntry round);
+
+    /** Commits a waiver, and completes once {@link #getState} shows it. Repeating one changes nothing. */
+    CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver);
 
     /**
      * Queues the opt-out state that a device reported, unless a counter at least as high is committed. A full queue

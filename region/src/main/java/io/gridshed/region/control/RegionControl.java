@@ -11,6 +11,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.BindableService;
@@ -121,6 +122,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return control.appendRound(round);
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
+        return control.appendUsageWaiver(waiver);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.RoundPass;
 import io.gridshed.core.dispatch.RoundPlanner;
+import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionEvent;
@@ -16,6 +17,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
 import io.micrometer.core.instrument.Counter;
@@ -43,12 +45,14 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration WAIVER_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
     /** This many synthetic devices make the JIT compiler optimize the loops over devices. */
     private static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
 
     private final ControlPlane control;
+    private final DeviceObservations observations;
     private final DispatchSettings settings;
     private final RoundPlanner planner;
     private final Timer planningTimer;
@@ -69,6 +73,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         tasks = new TaskRunner(runtime, metrics);
         eventChanges = new Signal(runtime.getWaiter());
         this.control = control;
+        this.observations = observations;
         this.settings = settings;
         planner = new RoundPlanner(control.getState(), observations, settings);
         planningTimer = Timer.builder("gridshed.dispatch.planning")
@@ -106,6 +111,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         });
         scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::runDueRounds);
         scheduler.tasks.repeatTask("dispatch-survey", SURVEY_INTERVAL, scheduler::refreshSurvey);
+        scheduler.tasks.repeatTask("dispatch-waivers", WAIVER_INTERVAL, scheduler::commitWaivers);
         return scheduler;
     }
 
@@ -156,12 +162,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 round.getEventId(),
                 roundNumber,
                 round.getSerializedSize());
-        CompletableFuture<ControlResult> append = control.appendRound(round);
-        var completion = new Signal(runtime.getWaiter());
-        var _ = append.whenComplete((_, _) -> completion.notifyWaiter());
-        completion.awaitNotification(APPEND_TIMEOUT);
         try {
-            ControlResult result = append.get(0, TimeUnit.NANOSECONDS);
+            ControlResult result = awaitAppend(control.appendRound(round));
             if (result.getRejection() == Rejection.REJECTION_NONE) {
                 return;
             }
@@ -174,6 +176,32 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                     exception.toString());
         }
         failedRoundCounter.increment();
+    }
+
+    private void commitWaivers() throws InterruptedException {
+        if (!canDispatch()) {
+            return;
+        }
+        for (UsageWaiverEntry waiver :
+                UsageWaivers.planWaivers(control.getState(), observations, control::getRegionTimeMillis)) {
+            try {
+                int waivedCount = awaitAppend(control.appendUsageWaiver(waiver)).getUpdatedCount();
+                LOG.debug("event_id={} waived_count={}", waiver.getEventId(), waivedCount);
+            } catch (ExecutionException | TimeoutException exception) {
+                LOG.warn(
+                        "A usage waiver of event_id={} has an unknown outcome: {}",
+                        waiver.getEventId(),
+                        exception.toString());
+            }
+        }
+    }
+
+    private ControlResult awaitAppend(CompletableFuture<ControlResult> append)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        var completion = new Signal(runtime.getWaiter());
+        var _ = append.whenComplete((_, _) -> completion.notifyWaiter());
+        completion.awaitNotification(APPEND_TIMEOUT);
+        return append.get(0, TimeUnit.NANOSECONDS);
     }
 
     private void refreshSurvey() throws InterruptedException {

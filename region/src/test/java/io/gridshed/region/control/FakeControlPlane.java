@@ -7,6 +7,7 @@ import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.util.concurrent.CompletableFuture;
 
 /** A node with the real state machine, whose barriers and appends complete at once. Subclasses supply the time. */
@@ -50,6 +51,11 @@ public abstract class FakeControlPlane implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return CompletableFuture.completedFuture(applyNextEntry(createEntry().setRound(round)));
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
+        return CompletableFuture.completedFuture(applyNextEntry(createEntry().setUsageWaiver(waiver)));
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class RoundSchedulerTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -49,7 +51,10 @@ class RoundSchedulerTest {
                         .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1))));
         var devices = EnrollDevices.newBuilder();
         for (int i = 0; i < DEVICE_COUNT; i++) {
-            devices.addDevices(DeviceRecord.newBuilder().setDeviceId("d" + i).setRatedWatts(1000));
+            devices.addDevices(DeviceRecord.newBuilder()
+                    .setDeviceId("d" + i)
+                    .setRatedWatts(1000)
+                    .setProgram("standard"));
         }
         control.applyEntry(control.createEntry()
                 .setRegistryChange(
@@ -109,6 +114,31 @@ class RoundSchedulerTest {
         recordReports(DEVICE_COUNT);
         control.nowMillis = START_MILLIS + 10_000;
         assertThat(awaitRound(2).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    @Test
+    void cancelBeforeTheStartReturnsTheCapacity() {
+        control.applyEntry(control.createEntry()
+                .setRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(3)
+                        .setPutProgram(Program.newBuilder()
+                                .setName("standard")
+                                .setMinRestMillis(Duration.ofHours(12).toMillis()))));
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        EventSpec.Builder scheduled = SPEC.toBuilder().setStartMillis(START_MILLIS + 240_000);
+        control.applyEntry(control.createEntry().setEventSpec(scheduled));
+        RoaringBitmap assigned = awaitRound(1).assignedDevices();
+        control.applyEntry(
+                control.createEntry().setEventSpec(scheduled.setRevision(2).setIsCancelled(true)));
+        EventSpec next = SPEC.toBuilder().setEventId("E2").build();
+        assertThat(scheduler.quoteCapacity(next).getCandidateCount()).isEqualTo(DEVICE_COUNT - 200);
+
+        assigned.forEach((int deviceIndex) ->
+                observations.recordConfirmation(deviceIndex, control.getState().getAppliedIndex()));
+
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> scheduler.quoteCapacity(next).getCandidateCount() == DEVICE_COUNT);
     }
 
     private void startScheduler() {
