@@ -33,12 +33,16 @@ import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -294,6 +298,39 @@ class ReconciliationTest {
         waitUntil().until(() -> north.messageSizes.contains(deviceIds.size()));
         north.exemptionsInEffect.complete(null);
         assertThat(exemptDevice(services, "d599")).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void keepsTheColumnsThatAnotherImportSetsAfterTheFileWasChecked() throws IOException {
+        String header = "device_id,region,device_type,rated_kw";
+        byte[] ratings = IntStream.range(0, 20_000)
+                .mapToObj(number -> "d" + number + ",north,battery,6\n")
+                .collect(Collectors.joining("", header + "\n", ""))
+                .getBytes(UTF_8);
+        byte[] limits = (header + ",home_id,comfort_min\nd0,north,battery,5,h1,55\n").getBytes(UTF_8);
+        var endOfUpload = new FilterInputStream(InputStream.nullInputStream()) {
+            @Override
+            public void close() throws IOException {
+                shortTimeoutServices
+                        .importer()
+                        .importDevices("admin", "limits.csv", new ByteArrayInputStream(limits), false, _ -> {});
+            }
+        };
+
+        services.importer()
+                .importDevices(
+                        "admin",
+                        "ratings.csv",
+                        new SequenceInputStream(new ByteArrayInputStream(ratings), endOfUpload),
+                        false,
+                        _ -> {});
+
+        assertThat(north.appliedChanges)
+                .flatMap(change -> change.getEnrollDevices().getDevicesList())
+                .filteredOn(device -> device.getDeviceId().equals("d0"))
+                .last()
+                .extracting(DeviceRecord::getRatedWatts, DeviceRecord::getHomeId, DeviceRecord::getComfortMinimumTenths)
+                .containsExactly(6000, "h1", 550);
     }
 
     @Test

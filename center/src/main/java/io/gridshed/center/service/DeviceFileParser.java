@@ -1,7 +1,9 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvReader.Column;
 import io.gridshed.api.operator.Checks;
@@ -25,6 +27,18 @@ final class DeviceFileParser {
 
     /** No appliance in a home comes near it, so a higher value is in watts by mistake. */
     private static final double MAX_RATED_KW = 350;
+
+    private static final ImmutableMap<String, Integer> FIELD_BY_OPTIONAL_COLUMN = ImmutableMap.of(
+            "home_id", DeviceRecord.HOME_ID_FIELD_NUMBER,
+            "substation", DeviceRecord.SUBSTATION_FIELD_NUMBER,
+            "feeder", DeviceRecord.FEEDER_FIELD_NUMBER,
+            "program", DeviceRecord.PROGRAM_FIELD_NUMBER,
+            "comfort_min", DeviceRecord.COMFORT_MINIMUM_TENTHS_FIELD_NUMBER,
+            "comfort_max", DeviceRecord.COMFORT_MAXIMUM_TENTHS_FIELD_NUMBER,
+            "metering", DeviceRecord.METERING_KIND_FIELD_NUMBER,
+            "refresh_s", DeviceRecord.REFRESH_SECONDS_FIELD_NUMBER,
+            "meter_min_kw", DeviceRecord.METER_EXPORT_LIMIT_WATTS_FIELD_NUMBER,
+            "meter_max_kw", DeviceRecord.METER_IMPORT_LIMIT_WATTS_FIELD_NUMBER);
 
     private static final int MAX_LABEL_COUNT = 1_000_000;
     private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
@@ -122,6 +136,14 @@ final class DeviceFileParser {
                     .formatted(id, currentRegion));
         }
         return new Row(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
+    }
+
+    /** Returns the numbers of the record fields whose columns the file lacks. */
+    List<Integer> listRetainedFields() {
+        return List.copyOf(Maps.filterKeys(
+                        FIELD_BY_OPTIONAL_COLUMN,
+                        name -> !reader.getColumn(name).isPresent())
+                .values());
     }
 
     /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */

@@ -46,6 +46,7 @@ final class StagedImport implements Closeable {
 
     private final Deque<Future<Integer>> writes = new ArrayDeque<>();
     private long rowCount;
+    private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
 
     /** @param file empty; this object closes it */
@@ -63,6 +64,7 @@ final class StagedImport implements Closeable {
             throws IOException {
         var parser = new DeviceFileParser(reader, regions, programs, directory);
         ignoredColumns = reader.getIgnoredColumns();
+        retainedFields = parser.listRetainedFields();
         while (reader.nextRow()) {
             if (getRowCount() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -121,7 +123,7 @@ final class StagedImport implements Closeable {
 
     private void addDevice(String region, DeviceRecord device) throws IOException {
         DeviceBatch.Builder batch = partialBatches.computeIfAbsent(
-                region, _ -> DeviceBatch.newBuilder().setRegion(region));
+                region, _ -> DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields));
         if (batch.addDevices(device).getDevicesCount() == MAX_BATCH_DEVICE_COUNT) {
             writeBatch(region);
         }

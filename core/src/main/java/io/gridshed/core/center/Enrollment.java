@@ -64,7 +64,7 @@ final class Enrollment {
         this.entryVersion = entryVersion;
     }
 
-    /** Skips devices that belong to another region, and then returns a refusal that names them. */
+    /** Skips the rows that a change since the check of the file has made invalid, and then returns a refusal that names them. */
     Decision importDevices(DeviceBatch batch) {
         String region = batch.getRegion();
         var enrolled = new RoaringBitmap();
@@ -84,12 +84,14 @@ final class Enrollment {
                 continue;
             }
             String finalRegion = directory.getFinalRegion(index);
-            if (!finalRegion.isEmpty() && !finalRegion.equals(region)) {
+            DeviceRecord earlier = directory.getRecord(index);
+            DeviceRecord merged = retainFields(device, earlier, batch.getRetainedFieldsList());
+            if ((!finalRegion.isEmpty() && !finalRegion.equals(region)) || hasEmptyComfortRange(merged)) {
                 skippedIds.add(device.getDeviceId());
                 continue;
             }
-            earlierRecords.put(index, directory.getRecord(index));
-            directory.updateAttributes(index, device);
+            earlierRecords.put(index, earlier);
+            directory.updateAttributes(index, merged);
             switch (directory.getOwnership(index)) {
                 case DEVICE_OWNERSHIP_RELEASING ->
                     directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);
@@ -108,7 +110,7 @@ final class Enrollment {
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
-                        "Another request assigned these devices to another region during the import: "
+                        "During the import, another request gave these devices another region or a conflicting comfort limit: "
                                 + Decisions.listIds(skippedIds));
     }
 
@@ -297,6 +299,20 @@ final class Enrollment {
 
     void putDepartedDevices(DeviceGroup group) {
         departedDevices.put(group.getRegion(), Bitmaps.decodeBitmap(group.getDevices()));
+    }
+
+    private static DeviceRecord retainFields(DeviceRecord imported, DeviceRecord enrolled, List<Integer> fieldNumbers) {
+        DeviceRecord.Builder merged = imported.toBuilder();
+        for (int fieldNumber : fieldNumbers) {
+            var field = DeviceRecord.getDescriptor().findFieldByNumber(fieldNumber);
+            merged.setField(field, enrolled.getField(field));
+        }
+        return merged.build();
+    }
+
+    private static boolean hasEmptyComfortRange(DeviceRecord device) {
+        return device.getComfortMaximumTenths() != 0
+                && device.getComfortMaximumTenths() <= device.getComfortMinimumTenths();
     }
 
     private int addDevice(DeviceRecord device, String region) {
