@@ -39,7 +39,8 @@ run_cli() {
   elif [[ ${1:-} == server ]]; then
     command_options="$latency_options -XX:InitialRAMPercentage=12 -XX:+ExitOnOutOfMemoryError"
   elif [[ ${1:-} == simulate ]]; then
-    command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m"
+    # The JVM would otherwise retain the blocked virtual threads of every finished seed.
+    command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m -Djdk.trackAllThreads=false"
   fi
   # The simulate command opens java.lang to schedule virtual threads itself.
   # shellcheck disable=SC2086 # Each variable holds several options.

@@ -4,13 +4,10 @@ import com.google.common.io.Closer;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.api.server.RunningNode;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.RegionControl;
-import io.gridshed.region.dispatch.RoundScheduler;
-import io.gridshed.region.gateway.Gateway;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.readings.UploadRelay;
 import io.gridshed.region.results.RegionResults;
@@ -18,24 +15,23 @@ import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.grpc.BindableService;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** One node of a region's cell. It starts the subsystems and connects them. */
 public final class RegionNode {
-    private static final Duration MAX_READINGS_START_DELAY = Duration.ofSeconds(15);
 
     private RegionNode() {}
 
     public static RunningNode startNode(NodeContext context) throws IOException {
-        return RunningNode.startNode(context, RegionNode::startSubsystems);
+        return RunningNode.startNode(context, (_, closer) -> startSubsystems(context, new SystemAdapters(), closer));
     }
 
-    private static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
+    /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
+    public static RunningNode.OperatorApi startSubsystems(NodeContext context, RegionAdapters adapters, Closer closer)
+            throws IOException {
         var observations = new DeviceObservations();
         RegionControl control = RegionControl.startControl(context, observations);
         closer.register(control::close);
@@ -44,12 +40,14 @@ public final class RegionNode {
         ReadingSink readingSink;
         if (context.node().isVoter()) {
             ResultStore resultStore = ResultStore.openStore(context);
-            // Verifying and replaying the readings takes disk and CPU time that would delay a waiting cancel.
-            var controlReady = control.getLog()
-                    .awaitReady()
-                    .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+
             RegionReadings readings = RegionReadings.startReadings(
-                    context, control, observations, resultStore, resultStore, controlReady);
+                    context,
+                    control,
+                    observations,
+                    resultStore,
+                    resultStore,
+                    adapters.openReadingsStorage(context, control.getLog()));
             closer.register(readings::close);
             RegionResults results = RegionResults.startResults(
                     context, control, readings.getSource(), readings.getResultsLog(), resultStore);
@@ -63,14 +61,10 @@ public final class RegionNode {
             closer.register(relay::close);
             readingSink = relay.getSink();
         }
-        RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
-        closer.register(scheduler::close);
-        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink);
-        closer.register(gateway::close);
 
-        services.addAll(control.createServices(scheduler));
-        services.addAll(gateway.getServices());
-        closer.register(RpcServer.startServer(context.node(), context.secrets(), services)::close);
+        services.addAll(control.createServices(adapters.startRounds(context, control, observations, closer)));
+        services.addAll(adapters.startGateway(context, control, observations, readingSink, closer));
+        adapters.startRpcServer(context, services, closer);
 
         List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         routes.addAll(control.createRoutes());

@@ -114,6 +114,12 @@ public final class TaskRunner implements AutoCloseable {
         executor.shutdownNow();
     }
 
+    /** Interrupts the tasks, and waits until they have ended. */
+    public void closeAndWait() {
+        close();
+        executor.close();
+    }
+
     private void recordFailure(String name, Exception failure) {
         if (executor.isShutdown() || isTransient(failure)) {
             LOG.debug("task={} did not complete: {}", name, failure.toString());

@@ -24,6 +24,7 @@ import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.results.ResultStore;
 import io.grpc.BindableService;
@@ -79,7 +80,12 @@ class ReadingsCommandTest {
         CLOSER.register(control::close);
         ResultStore results = ResultStore.openStore(region);
         readings = RegionReadings.startReadings(
-                region, control, OBSERVATIONS, results, results, CompletableFuture.completedFuture(null));
+                region,
+                control,
+                OBSERVATIONS,
+                results,
+                results,
+                ReadingsStorage.openStorage(region, CompletableFuture.completedFuture(null)));
         CLOSER.register(readings::close);
         List<BindableService> services =
                 new ArrayList<>(control.createServices(_ -> CapacityQuote.getDefaultInstance()));

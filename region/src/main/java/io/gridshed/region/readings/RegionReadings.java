@@ -1,9 +1,9 @@
 package io.gridshed.region.readings;
 
 import io.gridshed.api.config.RegionConfig;
-import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -11,43 +11,31 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.region.control.ControlPlane;
-import io.gridshed.region.readings.store.SegmentStore;
-import io.gridshed.replication.LogOptions;
+import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
-import io.gridshed.replication.raft.RaftLog;
 import io.grpc.BindableService;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
-    private static final long RETENTION_PERIOD_MINUTES = 30;
+    private static final Duration RETENTION_PERIOD = Duration.ofMinutes(30);
     private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FORWARDING_HEDGE_DELAY = Duration.ofSeconds(5);
 
     private final ControlPlane control;
-    private final SegmentStore store;
+    private final ReadingStore store;
     private final ReadingsStateMachine stateMachine;
     private final ReplicatedLog log;
     private final UploadPipeline uploads;
     private final MeterMonitor meters;
 
-    /** One thread per region, so that an unreachable one delays no other. */
-    private final ScheduledExecutorService forwardingThreads;
+    private final TaskRunner tasks;
 
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("readings-timer").daemon().factory());
-
-    private final ScheduledExecutorService surveyThread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("meter-survey").daemon().factory());
+    /** The tasks that must have ended before the store closes. */
+    private final TaskRunner storeReaders;
 
     private RegionReadings(
             NodeContext context,
@@ -55,36 +43,25 @@ public final class RegionReadings implements AutoCloseable {
             DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
-            CompletableFuture<?> precondition)
-            throws IOException {
+            ReadingsStorage storage) {
         this.control = control;
+        tasks = context.createTaskRunner();
+        storeReaders = context.createTaskRunner();
         var grid = new ReadingGrid(context.config().readingIntervalS());
-        LogOptions options = context.getLogOptions(LogKind.READINGS);
-        store = new SegmentStore(
-                context.dataDirectory().resolve("readings-store"),
-                grid,
-                SegmentStore.DEFAULT_MEMTABLE_BYTES,
-                options.fatalErrorHandler());
+        store = storage.store();
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
-        log = RaftLog.startLogAfter(precondition, options, stateMachine);
-        var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
+        log = storage.startLog().apply(stateMachine);
         meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
         context.metrics().gauge("gridshed.meters.disqualified", meters, MeterMonitor::countDisqualifiedDevices);
         uploads = UploadPipeline.startPipeline(
-                context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, timer);
-        forwardingThreads = Executors.newScheduledThreadPool(
-                context.config().regions().size(),
-                Thread.ofVirtual().name("readings-forwarder").factory());
+                context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, tasks);
+
         context.metrics()
                 .gauge("gridshed.readings.outbox.bytes", stateMachine.getOutbox(), ReadingOutbox::getSizeBytes);
-        context.metrics().gauge("gridshed.readings.store.bytes", store, SegmentStore::getDiskBytes);
-        context.metrics().gauge("gridshed.readings.store.segments", store, SegmentStore::getSegmentCount);
     }
 
     /**
-     * Restores the store and starts the log in the background, once {@code precondition} is complete.
-     * Start the control log first: its directory
-     * lock keeps a second process of this node from clearing the store.
+     * Starts the log, which restores the store, and the background tasks.
      *
      * @param results receives the entries of {@link #getResultsLog}
      */
@@ -94,18 +71,12 @@ public final class RegionReadings implements AutoCloseable {
             DeviceObservations observations,
             StateMachine results,
             RetentionPins pins,
-            CompletableFuture<?> precondition) {
-        try {
-            var readings = new RegionReadings(context, control, observations, results, pins, precondition);
-            var _ = readings.timer.scheduleWithFixedDelay(
-                    readings::proposeExpiry, RETENTION_PERIOD_MINUTES, RETENTION_PERIOD_MINUTES, TimeUnit.MINUTES);
-            context.config().regions().forEach(region -> readings.startForwarder(context, region));
-            var _ = readings.surveyThread.scheduleWithFixedDelay(
-                    readings::surveyMeters, 0, MeterMonitor.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
-            return readings;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+            ReadingsStorage storage) {
+        var readings = new RegionReadings(context, control, observations, results, pins, storage);
+        readings.tasks.repeatTask("readings-retention", RETENTION_PERIOD, readings::proposeExpiry);
+        context.config().regions().forEach(region -> readings.startForwarder(context, region));
+        readings.storeReaders.repeatTask("meter-survey", MeterMonitor.POLL_PERIOD, readings::surveyMeters);
+        return readings;
     }
 
     public ReadingSink getSink() {
@@ -132,9 +103,9 @@ public final class RegionReadings implements AutoCloseable {
 
     @Override
     public void close() {
-        forwardingThreads.shutdownNow();
-        timer.shutdownNow();
-        surveyThread.close();
+
+        tasks.close();
+        storeReaders.closeAndWait();
         log.close();
         store.close();
     }
@@ -153,8 +124,7 @@ public final class RegionReadings implements AutoCloseable {
                 log,
                 stateMachine.getOutbox(),
                 uploads.localSink());
-        var _ = forwardingThreads.scheduleWithFixedDelay(
-                forwarder::deliverOutbox, 0, FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        tasks.repeatTask("readings-forwarding-" + region.name(), FORWARDING_PERIOD, forwarder::deliverOutbox);
     }
 
     private void surveyMeters() {

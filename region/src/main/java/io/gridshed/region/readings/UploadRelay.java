@@ -5,14 +5,12 @@ import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.readings.proto.RelayRequest;
 import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
 import io.gridshed.api.rpc.SiteCaller;
+import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The readings of a non-voter. It holds no replica of the readings log, whose leader would have to send it every upload
@@ -24,18 +22,17 @@ public final class UploadRelay implements AutoCloseable {
 
     private static final Duration OUTBOX_REFRESH_PERIOD = Duration.ofSeconds(5);
 
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("readings-timer").daemon().factory());
+    private final TaskRunner tasks;
     private final SiteCaller voters;
     private final ReadingSink sink;
     private volatile long outboxSizeBytes;
 
     public UploadRelay(NodeContext context, ControlPlane control) {
+        tasks = context.createTaskRunner();
         voters = context.channels().getSiteClient(context.node().site());
-        sink = UploadPipeline.startPipeline(context, control, this::relayEntry, () -> outboxSizeBytes, timer)
+        sink = UploadPipeline.startPipeline(context, control, this::relayEntry, () -> outboxSizeBytes, tasks)
                 .routingSink();
-        var _ = timer.scheduleWithFixedDelay(
-                this::refreshOutboxSize, 0, OUTBOX_REFRESH_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        tasks.repeatTask("readings-outbox-size", OUTBOX_REFRESH_PERIOD, this::refreshOutboxSize);
     }
 
     public ReadingSink getSink() {
@@ -44,7 +41,7 @@ public final class UploadRelay implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        tasks.close();
     }
 
     /** A full outbox can defer all of this node's uploads, and then no reply to one would tell that it has drained. */

@@ -1,0 +1,38 @@
+package io.gridshed.region;
+
+import com.google.common.io.Closer;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.region.control.CapacityQuoter;
+import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.dispatch.RoundScheduler;
+import io.gridshed.region.readings.ReadingsStorage;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.util.List;
+
+/** The parts of a cell's node that the deterministic simulation can replace. Each is registered with {@code closer}. */
+public interface RegionAdapters {
+    ReadingsStorage openReadingsStorage(NodeContext context, ReplicatedLog controlLog) throws IOException;
+
+    /** Starts proposing rounds, and returns what answers the center's quotes. */
+    default CapacityQuoter startRounds(
+            NodeContext context, RegionControl control, DeviceObservations observations, Closer closer) {
+        RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
+        closer.register(scheduler::close);
+        return scheduler;
+    }
+
+    /** Starts serving devices, and returns the gateway's RPC services. */
+    List<BindableService> startGateway(
+            NodeContext context,
+            RegionControl control,
+            DeviceObservations observations,
+            ReadingSink readingSink,
+            Closer closer)
+            throws IOException;
+
+    void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException;
+}

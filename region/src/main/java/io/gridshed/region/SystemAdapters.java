@@ -1,0 +1,49 @@
+package io.gridshed.region;
+
+import com.google.common.io.Closer;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.gateway.Gateway;
+import io.gridshed.region.readings.ReadingsStorage;
+import io.gridshed.replication.ReplicatedLog;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The files and sockets of a real node. */
+final class SystemAdapters implements RegionAdapters {
+    private static final Duration MAX_READINGS_START_DELAY = Duration.ofSeconds(15);
+
+    @Override
+    public ReadingsStorage openReadingsStorage(NodeContext context, ReplicatedLog controlLog) throws IOException {
+        // Verifying and replaying the readings takes disk and CPU time that would delay a waiting cancel.
+        return ReadingsStorage.openStorage(
+                context,
+                controlLog
+                        .awaitReady()
+                        .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    @Override
+    public List<BindableService> startGateway(
+            NodeContext context,
+            RegionControl control,
+            DeviceObservations observations,
+            ReadingSink readingSink,
+            Closer closer)
+            throws IOException {
+        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink);
+        closer.register(gateway::close);
+        return gateway.getServices();
+    }
+
+    @Override
+    public void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException {
+        closer.register(RpcServer.startServer(context.node(), context.secrets(), services)::close);
+    }
+}

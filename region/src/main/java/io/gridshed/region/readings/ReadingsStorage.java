@@ -1,0 +1,42 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The store of a voter's readings.
+ *
+ * @param startLog starts the readings log on the state machine that writes to {@code store}
+ */
+public record ReadingsStorage(ReadingStore store, Function<StateMachine, ReplicatedLog> startLog) {
+    /**
+     * Opens the segment store, whose log starts in the background once {@code precondition} is complete. Start the control
+     * log first: its directory lock keeps a second process of this node from clearing the store.
+     */
+    public static ReadingsStorage openStorage(NodeContext context, CompletableFuture<?> precondition)
+            throws IOException {
+        LogOptions options = context.getLogOptions(LogKind.READINGS);
+        var store = new SegmentStore(
+                context.dataDirectory().resolve("readings-store"),
+                new ReadingGrid(context.config().readingIntervalS()),
+                SegmentStore.DEFAULT_MEMTABLE_BYTES,
+                options.fatalErrorHandler());
+        context.metrics().gauge("gridshed.readings.store.bytes", store, SegmentStore::getDiskBytes);
+        context.metrics().gauge("gridshed.readings.store.segments", store, SegmentStore::getSegmentCount);
+        return new ReadingsStorage(store, stateMachine -> {
+            ReplicatedLog log = RaftLog.startLogAfter(precondition, options, stateMachine);
+            var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
+            return log;
+        });
+    }
+}
