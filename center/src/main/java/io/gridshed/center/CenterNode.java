@@ -5,6 +5,7 @@ import io.gridshed.api.http.Route;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.api.server.RunningNode;
 import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.log.CenterReplica;
@@ -33,7 +34,11 @@ public final class CenterNode {
     private CenterNode() {}
 
     public static RunningNode startNode(NodeContext context) throws IOException {
-        return RunningNode.startNode(context, CenterNode::startSubsystems);
+        return RunningNode.startNode(context, (_, closer) -> {
+            closer.register(RpcServer.startServer(
+                    context.node(), context.secrets(), List.of(new WallClockService(context.timeSource())))::close);
+            return startSubsystems(context, closer);
+        });
     }
 
     /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */

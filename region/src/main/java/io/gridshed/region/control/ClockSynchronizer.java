@@ -10,14 +10,20 @@ import io.gridshed.replication.ReplicatedLog;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Samples the clocks of the other voters for a {@link RegionClock}, and answers their requests. */
+/** Samples the clocks of the other voters and sites for a {@link RegionClock}, and answers their requests. */
 final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceImplBase {
     private static final Logger LOG = LoggerFactory.getLogger(ClockSynchronizer.class);
 
@@ -27,11 +33,15 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
     private static final Duration VALID_SAMPLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration INVALID_SAMPLE_INTERVAL = Duration.ofMillis(50);
 
+    /** How long a starting cell waits for other sites to confirm its time, before it serves without them. */
+    private static final Duration SITE_TIMEOUT = Duration.ofSeconds(2);
+
     private final NodeContext context;
     private final RegionClock clock;
     private final ReplicatedLog log;
     private final RegionState state;
     private final List<NodeConfig> otherVoters;
+    private @Nullable Long firstComparisonNanos;
 
     ClockSynchronizer(NodeContext context, RegionClock clock, ReplicatedLog log, RegionState state) {
         this.context = context;
@@ -51,10 +61,7 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
     void synchronizeClock() {
         // The floor of region time is the last logged time, which is known only once the log has caught up.
         if (log.getStatus().isReady()) {
-            List<RegionClock.Sample> samples = otherVoters.stream()
-                    .gather(Gatherers.mapConcurrent(Math.max(1, otherVoters.size()), this::sampleVoter))
-                    .flatMap(Optional::stream)
-                    .toList();
+            List<RegionClock.Sample> samples = sampleVoters(otherVoters);
             long previousMillis = clock.getTimeMillis();
             boolean wasValid = clock.isValid(state.getLoggedTimeMillis());
             if (clock.applySamples(samples, state.getLoggedTimeMillis()) == RegionClock.Verdict.SKEWED) {
@@ -64,11 +71,84 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                                 "Region time disagrees with the cell; stepped it by offsetMillis={}",
                                 clock.getTimeMillis() - previousMillis);
             }
+            if (!clock.isConfirmed() && clock.readClock(0).hasRegionMillis()) {
+                compareWithOtherSites(samples);
+            }
         }
     }
 
     Duration getSampleInterval() {
-        return clock.isValid(state.getLoggedTimeMillis()) ? VALID_SAMPLE_INTERVAL : INVALID_SAMPLE_INTERVAL;
+        return clock.isValid(state.getLoggedTimeMillis()) || clock.isContradicted()
+                ? VALID_SAMPLE_INTERVAL
+                : INVALID_SAMPLE_INTERVAL;
+    }
+
+    private void compareWithOtherSites(List<RegionClock.Sample> peerSamples) {
+        if (clock.isConfirmedByPeer(peerSamples)) {
+            clock.applyComparison(new SiteComparison.Uncontradicted(true), state.getLoggedTimeMillis());
+            return;
+        }
+        List<String> otherSites = context.config().getSiteNames().stream()
+                .filter(site -> !site.equals(context.node().site()))
+                .toList();
+        List<List<RegionClock.Sample>> siteSamples = otherSites.stream()
+                .gather(Gatherers.mapConcurrent(
+                        otherSites.size(), site -> sampleVoters(context.config().getVoters(site))))
+                .toList();
+        long nowNanos = context.timeSource().getMonotonicNanos();
+        Map<String, Long> siteTimes = new HashMap<>();
+        for (int index = 0; index < otherSites.size(); index++) {
+            String site = otherSites.get(index);
+            // A minority of a site's hosts may have wrong clocks.
+            if (2 * siteSamples.get(index).size()
+                    > context.config().getVoters(site).size()) {
+                siteTimes.put(site, computeSiteTime(siteSamples.get(index), nowNanos));
+            }
+        }
+        List<RegionClock.Sample> cellSamples = new ArrayList<>(peerSamples);
+        ClockReading ownReading = clock.readClock(0);
+        cellSamples.add(new RegionClock.Sample(ownReading, nowNanos));
+        SiteComparison.Outcome outcome = SiteComparison.compareTimes(
+                ownReading.getRegionMillis(),
+                computeMedian(cellSamples, ClockReading::getWallMillis, nowNanos),
+                siteTimes,
+                otherSites.size() + 1);
+        firstComparisonNanos = Objects.requireNonNullElse(firstComparisonNanos, nowNanos);
+        if (outcome instanceof SiteComparison.Uncontradicted(boolean isConfirmed)) {
+            if (!isConfirmed && nowNanos - firstComparisonNanos < SITE_TIMEOUT.toNanos()) {
+                return;
+            }
+        } else if (!clock.isContradicted()) {
+            LOG.warn(
+                    "Other sites contradict regionTimeMillis={}, so this node serves no device until they agree: siteTimes={}, loggedTimeMillis={}",
+                    ownReading.getRegionMillis(),
+                    siteTimes,
+                    state.getLoggedTimeMillis());
+        }
+        clock.applyComparison(outcome, state.getLoggedTimeMillis());
+    }
+
+    /** Returns the region time of a cell that serves, and else the median of the site's wall clocks. */
+    private static long computeSiteTime(List<RegionClock.Sample> samples, long nowNanos) {
+        List<RegionClock.Sample> validSamples =
+                samples.stream().filter(sample -> sample.reading().getIsValid()).toList();
+        return validSamples.isEmpty()
+                ? computeMedian(samples, ClockReading::getWallMillis, nowNanos)
+                : computeMedian(validSamples, ClockReading::getRegionMillis, nowNanos);
+    }
+
+    private static long computeMedian(
+            List<RegionClock.Sample> samples, ToLongFunction<ClockReading> getMillis, long nowNanos) {
+        return (long) RegionClock.getUpperMedian(samples.stream()
+                .map(sample -> getMillis.applyAsLong(sample.reading()) + sample.getAgeMillis(nowNanos))
+                .toList());
+    }
+
+    private List<RegionClock.Sample> sampleVoters(List<NodeConfig> voters) {
+        return voters.stream()
+                .gather(Gatherers.mapConcurrent(Math.max(1, voters.size()), this::sampleVoter))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private Optional<RegionClock.Sample> sampleVoter(NodeConfig voter) {

@@ -6,6 +6,7 @@ import io.gridshed.core.time.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,12 @@ public final class RegionClock {
     private static final double NANOS_PER_MILLI = 1e6;
 
     /** Another voter's reading, taken at about {@code sampleNanos} of this node's monotonic clock. */
-    public record Sample(ClockReading reading, long sampleNanos) {}
+    public record Sample(ClockReading reading, long sampleNanos) {
+        double getAgeMillis(long nowNanos) {
+            // Readings are rounded down, by half a millisecond on average.
+            return (nowNanos - sampleNanos) / NANOS_PER_MILLI + 0.5;
+        }
+    }
 
     /** What {@link #applySamples} concluded. */
     public enum Verdict {
@@ -55,6 +61,9 @@ public final class RegionClock {
     private final AtomicBoolean isElapsedTimeInDoubt = new AtomicBoolean();
     private volatile @Nullable Anchor anchor;
 
+    /** Null from the node's start until the other sites have answered or timed out. */
+    private volatile SiteComparison.@Nullable Outcome comparison;
+
     /** @param voterCount the voters of the cell, this node included if {@code isVoter} */
     public RegionClock(TimeSource timeSource, int voterCount, boolean isVoter) {
         this.timeSource = timeSource;
@@ -71,12 +80,13 @@ public final class RegionClock {
                 : (long) current.getTimeMillis(timeSource.getMonotonicNanos());
     }
 
-    /** Returns whether a majority agreed recently, and the clock is not behind an entry that the cell has logged. */
+    /** Returns whether a majority agreed recently, no other site contradicts it, and the clock is not behind the log. */
     public boolean isValid(long loggedTimeMillis) {
         Anchor current = anchor;
         long nowNanos = timeSource.getMonotonicNanos();
         return current != null
                 && current.isAgreed()
+                && comparison instanceof SiteComparison.Uncontradicted
                 && nowNanos - current.originNanos() < AGREEMENT_TIMEOUT_NANOS
                 && current.getTimeMillis(nowNanos) >= loggedTimeMillis - MAX_SKEW_MILLIS;
     }
@@ -94,7 +104,8 @@ public final class RegionClock {
     public ClockReading readClock(long loggedTimeMillis) {
         ClockReading.Builder reading = ClockReading.newBuilder()
                 .setWallMillis(timeSource.getEpochMillis())
-                .setIsValid(isValid(loggedTimeMillis));
+                .setIsValid(isValid(loggedTimeMillis))
+                .setIsConfirmed(isConfirmed());
         if (anchor != null) {
             reading.setRegionMillis(getTimeMillis());
         }
@@ -113,8 +124,7 @@ public final class RegionClock {
         List<Double> regionTimes = new ArrayList<>();
         List<Double> validTimes = new ArrayList<>();
         for (Sample sample : samples) {
-            // Readings are rounded down, by half a millisecond on average.
-            double ageMillis = (nowNanos - sample.sampleNanos()) / NANOS_PER_MILLI + 0.5;
+            double ageMillis = sample.getAgeMillis(nowNanos);
             wallTimes.add(sample.reading().getWallMillis() + ageMillis);
             if (sample.reading().hasRegionMillis()) {
                 regionTimes.add(sample.reading().getRegionMillis() + ageMillis);
@@ -153,6 +163,45 @@ public final class RegionClock {
         return Verdict.SKEWED;
     }
 
+    /** Returns whether other sites have agreed since the cell started. The monotonic clock then outranks them. */
+    boolean isConfirmed() {
+        return comparison instanceof SiteComparison.Uncontradicted(boolean isConfirmed) && isConfirmed;
+    }
+
+    /** Returns whether a peer with a confirmed time agrees with this clock. */
+    boolean isConfirmedByPeer(List<Sample> samples) {
+        long nowNanos = timeSource.getMonotonicNanos();
+        return samples.stream()
+                .anyMatch(sample -> sample.reading().getIsConfirmed()
+                        && sample.reading().getIsValid()
+                        && Math.abs(sample.reading().getRegionMillis()
+                                        + sample.getAgeMillis(nowNanos)
+                                        - getTimeMillis())
+                                <= MAX_SKEW_MILLIS);
+    }
+
+    /** Returns whether other sites contradict this clock, which is then invalid. */
+    boolean isContradicted() {
+        SiteComparison.Outcome current = comparison;
+        return current != null && !(current instanceof SiteComparison.Uncontradicted);
+    }
+
+    /** Returns the time of the other sites, if only {@code loggedTimeMillis} keeps this clock from taking it. */
+    OptionalLong findTimeBehindLog(long loggedTimeMillis) {
+        return comparison instanceof SiteComparison.Outvoted(long timeMillis) && timeMillis < loggedTimeMillis
+                ? OptionalLong.of(timeMillis)
+                : OptionalLong.empty();
+    }
+
+    /** Takes the time of the sites that outvoted this clock, unless the log is ahead of it. */
+    public void applyComparison(SiteComparison.Outcome outcome, long loggedTimeMillis) {
+        comparison = outcome;
+        if (outcome instanceof SiteComparison.Outvoted(long timeMillis) && timeMillis >= loggedTimeMillis) {
+            anchor = new Anchor(timeSource.getMonotonicNanos(), (double) timeMillis, 0, false);
+            clearDoubt();
+        }
+    }
+
     private Verdict initializeClock(
             List<Double> validTimes, List<Double> wallTimes, long loggedTimeMillis, long nowNanos) {
         if (validTimes.isEmpty() && !isMedianDetermined(wallTimes)) {
@@ -183,7 +232,7 @@ public final class RegionClock {
     }
 
     /** Of two middle values this takes the later, because a late clock can only shorten a curtailment. */
-    private static double getUpperMedian(List<Double> times) {
+    static double getUpperMedian(List<Double> times) {
         return times.stream().sorted().toList().get(times.size() / 2);
     }
 }

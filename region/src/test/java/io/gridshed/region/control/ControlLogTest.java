@@ -37,7 +37,7 @@ class ControlLogTest {
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionStateMachine state = new RegionStateMachine();
     private final InMemoryLog log = new InMemoryLog(new ControlStateMachine(state));
-    private final RegionClock clock = new RegionClock(time, 1, true);
+    private final RegionClock clock = time.createConfirmedClock(1);
     private final DeviceObservations observations = new DeviceObservations();
     private final ControlLog control = new ControlLog(log, state, clock, observations, time);
 
@@ -165,7 +165,7 @@ class ControlLogTest {
     @Test
     void commitsDoubtAfterRestartWithWallClockBehindLog() {
         time.stepWallClock(Duration.ofHours(-1));
-        var restartedClock = new RegionClock(time, 1, true);
+        var restartedClock = time.createConfirmedClock(1);
         var restarted = new ControlLog(log, state, restartedClock, observations, time);
         long issuedIndex = state.getShadows().getIndex(0);
 

@@ -27,4 +27,11 @@ final class ManualTimeSource implements TimeSource {
     void stepWallClock(Duration offset) {
         wallOffsetMillis += offset.toMillis();
     }
+
+    /** Returns a voter's clock on this time source, which other sites have confirmed. */
+    RegionClock createConfirmedClock(int voterCount) {
+        var clock = new RegionClock(this, voterCount, true);
+        clock.applyComparison(new SiteComparison.Uncontradicted(true), 0);
+        return clock;
+    }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class RebuildDeliveryTest {
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionStateMachine state = new RegionStateMachine();
-    private final RegionClock clock = new RegionClock(time, 1, true);
+    private final RegionClock clock = time.createConfirmedClock(1);
     private final DeviceObservations observations = new DeviceObservations();
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);

@@ -18,7 +18,7 @@ class RegionClockTest {
 
     private static final class Node {
         final ManualTimeSource time = new ManualTimeSource();
-        RegionClock clock = new RegionClock(time, 3, true);
+        RegionClock clock = time.createConfirmedClock(3);
     }
 
     @Test
@@ -74,7 +74,7 @@ class RegionClockTest {
     void takesTimeFromServingPeersAfterRestart() {
         exchangeSamples(nodes, 2);
         nodes.forEach(node -> node.time.stepWallClock(HOUR));
-        nodes.getFirst().clock = new RegionClock(nodes.getFirst().time, 3, true);
+        nodes.getFirst().clock = nodes.getFirst().time.createConfirmedClock(3);
 
         exchangeSamples(nodes, 2);
 

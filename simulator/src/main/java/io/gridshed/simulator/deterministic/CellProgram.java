@@ -9,6 +9,7 @@ import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.region.control.LocalOperations;
 import io.gridshed.region.control.RegionClock;
 import io.gridshed.region.control.RegionControlRpcService;
+import io.gridshed.region.control.SiteComparison;
 import io.gridshed.region.control.StatusReader;
 import io.gridshed.region.gateway.digest.Digests;
 import io.gridshed.region.gateway.shard.GatewayDependencies;
@@ -59,6 +60,7 @@ final class CellProgram implements NodeProgram {
         Host host = process.getHost();
         log = controlGroup.startReplica(process, stateMachine);
         clock = new RegionClock(host, context.parameters().cellNodeCount(), /* isVoter= */ true);
+        clock.applyComparison(new SiteComparison.Uncontradicted(true), 0);
         control = new ControlLog(log, state, clock, observations, host);
 
         readings = new ReadingsDriver(context.observer(), process, readingsGroup, control, cluster);
