@@ -11,26 +11,19 @@ final class Cohorts {
     private static final int SUFFICIENT_REPORT_COUNT = 100;
 
     private final long periodMillis;
-    private final long newAgeMillis;
     private final Moments[] reports =
             Stream.generate(Moments::new).limit(PERIOD_COUNT).toArray(Moments[]::new);
     private final int[] unreportedCounts = new int[PERIOD_COUNT];
-    private final Moments newReports = new Moments();
 
     /** An estimate of shed, and the variance that imputation adds to it. */
     record Shed(double watts, double variance) {}
 
-    /** @param newAgeMillis devices up to this age were changed by the previous round */
-    Cohorts(long periodMillis, long newAgeMillis) {
+    Cohorts(long periodMillis) {
         this.periodMillis = periodMillis;
-        this.newAgeMillis = newAgeMillis;
     }
 
     void addReport(long ageMillis, int powerWatts) {
         reports[getPeriodIndex(ageMillis)].addValue(powerWatts);
-        if (ageMillis <= newAgeMillis) {
-            newReports.addValue(powerWatts);
-        }
     }
 
     /** Adds a device that is in this state but has not reported its power in it recently. */
@@ -38,9 +31,13 @@ final class Cohorts {
         unreportedCounts[getPeriodIndex(ageMillis)]++;
     }
 
-    /** Returns the reports of the devices that the previous round changed. */
-    Moments getNewReports() {
-        return newReports;
+    Moments getReports(int periodIndex) {
+        return reports[periodIndex];
+    }
+
+    /** Returns the size of one cohort, including its devices without a report. */
+    int countDevices(int periodIndex) {
+        return (int) reports[periodIndex].getCount() + unreportedCounts[periodIndex];
     }
 
     /**

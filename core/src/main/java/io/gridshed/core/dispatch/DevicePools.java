@@ -54,7 +54,7 @@ record DevicePools(
                     RoaringBitmap.andCardinality(members, reusable),
                     holdoutCount,
                     RoaringBitmap.andCardinality(members, reserve),
-                    responses.get(i).additionWatts(),
+                    responses.get(i).getYieldWatts(),
                     strata.isRecentlyUsed(i)));
         }
         return new SupplyCurve(supplies, availability.isProvisional());

@@ -8,12 +8,6 @@ import io.gridshed.protocol.message.MeteringKind;
 
 /** The devices' latest power reports, judged at {@code nowMillis}. */
 record DeviceReports(DeviceRegistry registry, DeviceObservations observations, long nowMillis, long timeoutMillis) {
-    /** Returns whether {@code measurement} is known and recent enough to describe the present. */
-    boolean isRecent(long measurement) {
-        return measurement != PowerMeasurement.UNKNOWN
-                && nowMillis - PowerMeasurement.getTimeMillis(measurement) <= timeoutMillis;
-    }
-
     /**
      * Returns the device's newest measurement, with its power clamped to the enrolled range. Both arms are clamped
      * alike: discarding such reports would depend on treatment, because a curtailed faulty meter reads a valid 0.
@@ -23,11 +17,13 @@ record DeviceReports(DeviceRegistry registry, DeviceObservations observations, l
      */
     long getMeasurement(int deviceIndex) {
         long measurement = observations.getMeasurement(deviceIndex);
-        if (!isUsable(deviceIndex, measurement)) {
-            return PowerMeasurement.UNKNOWN;
-        }
-        int powerWatts = registry.getMeterRange(deviceIndex).clampWatts(PowerMeasurement.getPowerWatts(measurement));
-        return PowerMeasurement.replacePower(measurement, powerWatts);
+        return isUsable(deviceIndex, measurement) ? clampPower(deviceIndex, measurement) : PowerMeasurement.UNKNOWN;
+    }
+
+    /** Like {@link #getMeasurement}, but of any age. It tells whether a silent device was last curtailed. */
+    long getLastMeasurement(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        return measurement == PowerMeasurement.UNKNOWN ? measurement : clampPower(deviceIndex, measurement);
     }
 
     /** Returns whether {@link #getMeasurement} is known. */
@@ -41,6 +37,11 @@ record DeviceReports(DeviceRegistry registry, DeviceObservations observations, l
      */
     boolean isQualified(int deviceIndex) {
         return !observations.isDisqualified(deviceIndex);
+    }
+
+    private long clampPower(int deviceIndex, long measurement) {
+        int powerWatts = registry.getMeterRange(deviceIndex).clampWatts(PowerMeasurement.getPowerWatts(measurement));
+        return PowerMeasurement.replacePower(measurement, powerWatts);
     }
 
     private boolean isUsable(int deviceIndex, long measurement) {

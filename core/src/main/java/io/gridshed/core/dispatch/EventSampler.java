@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
@@ -189,7 +190,7 @@ final class EventSampler {
     }
 
     private long getEffectiveMillis(AssignmentChange change) {
-        return Math.max(change.timeMillis(), RoundSchedule.getBeginMillis(event.getSpec()));
+        return Math.max(change.timeMillis(), CommandTimes.getPlannedBeginMillis(event));
     }
 
     private long getLeaseExpiryMillis(int deviceIndex) {

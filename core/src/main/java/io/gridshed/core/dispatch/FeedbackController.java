@@ -5,8 +5,12 @@ import io.gridshed.core.dispatch.proto.ControllerState;
 /**
  * Decides by how many watts a round should change the shed.
  *
- * <p>It corrects the whole predicted error in one round, and predicts with the commands in flight and with the drift:
- * the rate at which decay and rebound change the shed between rounds. Opt-outs are known from the log and are kept out of the drift, which would otherwise make it overshoot after a burst of them.
+ * <p>It corrects the whole predicted error in one round. It predicts with the commands that are in flight or settling,
+ * and with the drift: the rate at which decay and rebound change the shed between rounds. Opt-outs are known from the
+ * log and are kept out of the drift, which would otherwise make it overshoot after a burst of them.
+ *
+ * <p>A correction is limited so that the shed stays near the target even if every outstanding response arrives.
+ * Stability therefore does not depend on the distribution of the delays.
  */
 final class FeedbackController {
     private static final double DRIFT_SMOOTHING = 0.3;
@@ -20,21 +24,35 @@ final class FeedbackController {
     private static final double DEADBAND_TARGET_FRACTION = 0.002;
     private static final double DEADBAND_STANDARD_ERRORS = 0.25;
 
+    /** How far the shed may exceed the target, as a share of it, if every outstanding addition takes effect. */
+    private static final double OVERSHOOT_FRACTION = 0.04;
+
+    /** How far it may fall below the target if every outstanding release takes its largest effect. */
+    private static final double UNDERSHOOT_FRACTION = 0.08;
+
+    /** A rebound may make a release this much larger than predicted. The margin builds up over the given time. */
+    private static final double RELEASE_MARGIN_FRACTION = 0.6;
+
+    private static final double RELEASE_MARGIN_HOURS = 0.25;
+
     /** After a longer gap between rounds, such as an outage, the old drift says nothing. */
     private static final int MAXIMUM_GAP_ROUNDS = 6;
 
     private final double roundIntervalSeconds;
     private final ShedEstimate estimate;
+    private final SettlingModel.Forecast settling;
     private final double driftWattsPerSecond;
 
     FeedbackController(
             DispatchSettings settings,
             ControllerState previous,
             ShedEstimate estimate,
+            SettlingModel.Forecast settling,
             double targetWatts,
             long nowMillis) {
         roundIntervalSeconds = settings.roundInterval().toMillis() / 1000.0;
         this.estimate = estimate;
+        this.settling = settling;
         double elapsedSeconds = (nowMillis - previous.getTimeMillis()) / 1000.0;
         if (!previous.hasPredictedWatts() || elapsedSeconds > MAXIMUM_GAP_ROUNDS * roundIntervalSeconds) {
             driftWattsPerSecond = 0;
@@ -43,7 +61,10 @@ final class FeedbackController {
         // After a large adjustment, the surprise is mostly an error in the expected effect of that adjustment.
         double adjustmentRatio = (previous.getAdjustmentWatts() + estimate.departedWatts())
                 / Math.max(1, LARGE_ADJUSTMENT_FRACTION * targetWatts);
-        double weight = DRIFT_SMOOTHING / (1 + adjustmentRatio * adjustmentRatio);
+        // The drift is extrapolated over the response delay, which amplifies its noise unless it is smoothed as long.
+        double weight = DRIFT_SMOOTHING
+                / (1 + adjustmentRatio * adjustmentRatio)
+                / (1 + settling.delaySeconds() / roundIntervalSeconds);
         double surpriseWatts = getPredictedWatts()
                 + estimate.departedWatts()
                 + estimate.withdrawnWatts()
@@ -65,19 +86,55 @@ final class FeedbackController {
                 DRIFT_RELATIVE_ERROR * driftWattsPerSecond * estimate.reportAgeSeconds());
     }
 
-    /** Returns the shed halfway to the next round, if this round sends no command. */
-    double getForecastWatts() {
-        return getPresentShedWatts()
-                + estimate.pendingWatts()
-                + (driftWattsPerSecond * roundIntervalSeconds - estimate.departedWatts()) / 2;
+    /** Returns the expected effect of the commands that are in flight or settling. */
+    double getPendingWatts() {
+        return estimate.pendingWatts()
+                + settling.additions().expectedWatts()
+                - settling.releases().expectedWatts();
     }
 
-    /** Returns the watts to add (positive) or release (negative), or 0 inside the deadband. */
-    double getCorrectionWatts(double targetWatts) {
+    /** Returns the shed at the time when this round's commands would take effect, if it sends none. */
+    double getForecastWatts() {
+        return getPresentShedWatts()
+                + getPendingWatts()
+                + driftWattsPerSecond * (roundIntervalSeconds / 2 + settling.delaySeconds())
+                - estimate.departedWatts() / 2;
+    }
+
+    /** Returns the forecast if every outstanding addition takes effect. */
+    double getUpperForecastWatts() {
+        return getForecastWatts()
+                + settling.additions().maximumWatts()
+                - settling.additions().expectedWatts();
+    }
+
+    /**
+     * Returns the watts to add (positive) or release (negative), or 0 inside the deadband.
+     *
+     * @param eventHours the time since the event's first devices began, in preview intervals
+     */
+    double getCorrectionWatts(double targetWatts, double eventHours) {
         double errorWatts = targetWatts - getForecastWatts();
+        double limitWatts = errorWatts > 0
+                ? (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts()
+                : getReleaseLimitWatts(targetWatts, eventHours);
+        double correctionWatts = Math.min(Math.abs(errorWatts), limitWatts);
         double deadbandWatts = Math.max(
                 DEADBAND_TARGET_FRACTION * targetWatts, DEADBAND_STANDARD_ERRORS * estimate.standardErrorWatts());
-        return Math.abs(errorWatts) > deadbandWatts ? errorWatts : 0;
+        return correctionWatts > deadbandWatts ? Math.copySign(correctionWatts, errorWatts) : 0;
+    }
+
+    private double getReleaseLimitWatts(double targetWatts, double eventHours) {
+        SettlingCohorts.Pending releases = settling.releases();
+        double excessWatts = getForecastWatts() + releases.expectedWatts() - targetWatts;
+        double marginFraction = RELEASE_MARGIN_FRACTION * Math.min(1, eventHours / RELEASE_MARGIN_HOURS);
+        double largestLossWatts = Math.max(releases.maximumWatts(), (1 + marginFraction) * releases.expectedWatts())
+                + marginFraction * Math.max(0, -estimate.pendingWatts());
+        // A thermostat that is released early stays off until its home has warmed. Releasing others does not hasten
+        // that.
+        return Math.min(
+                excessWatts - settling.residualWatts(),
+                (excessWatts + UNDERSHOOT_FRACTION * targetWatts - largestLossWatts) / (1 + marginFraction));
     }
 
     /** Records in {@code state} what the next round needs, given the expected effect of this round's commands. */
@@ -85,10 +142,13 @@ final class FeedbackController {
         state.setPredictedWatts(getPredictedWatts() + adjustmentWatts)
                 .setDriftWattsPerSecond(driftWattsPerSecond)
                 // Commands still pending are as uncertain as new ones.
-                .setAdjustmentWatts(Math.abs(adjustmentWatts) + Math.abs(estimate.pendingWatts()));
+                .setAdjustmentWatts(Math.abs(adjustmentWatts)
+                        + Math.abs(estimate.pendingWatts())
+                        + settling.additions().maximumWatts()
+                        + settling.releases().maximumWatts());
     }
 
     private double getPredictedWatts() {
-        return estimate.shedWatts() + estimate.pendingWatts();
+        return estimate.shedWatts() + getPendingWatts();
     }
 }

@@ -2,12 +2,14 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.ResponseSample;
 import io.gridshed.core.dispatch.proto.StratumDesign;
+import io.gridshed.core.dispatch.proto.TypeSettling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 
@@ -39,6 +41,9 @@ final class ResponseCurves {
 
     private static final int CONSULTED_EVENT_COUNT = 10;
 
+    /** A settling curve with fewer reports is too noisy for a later event. */
+    private static final int MINIMUM_SETTLING_REPORT_COUNT = 100;
+
     /** Ratios at hours 0, 1, 2 and so on, linear in between. They follow the physical load model. */
     private static final Map<DeviceType, double[]> DEFAULT_RATIOS = Map.of(
             DeviceType.THERMOSTAT, new double[] {1, 0.75, 0.2, 0.1},
@@ -68,9 +73,18 @@ final class ResponseCurves {
 
     private final Map<DeviceType, TreeMap<Integer, Measurement>> measurementsByType = new EnumMap<>(DeviceType.class);
 
+    private final Map<DeviceType, SettlingCurve> settlingCurvesByType = new EnumMap<>(DeviceType.class);
+
     /** @param events oldest first */
-    ResponseCurves(List<RegionEvent> events) {
+    ResponseCurves(List<RegionEvent> events, DispatchSettings settings) {
         for (RegionEvent event : events.subList(Math.max(0, events.size() - CONSULTED_EVENT_COUNT), events.size())) {
+            for (TypeSettling settling : event.controllerState().getSettlingList()) {
+                var curve = new SettlingCurve(
+                        settling.getAdditions(), settling.getPriorRatio(), getResponseTimeoutMillis(settings));
+                if (curve.isComplete() && curve.getReportCount() >= MINIMUM_SETTLING_REPORT_COUNT) {
+                    settlingCurvesByType.put(DeviceType.valueOf(settling.getDeviceType()), curve);
+                }
+            }
             for (ResponseSample sample : event.controllerState().getResponseSamplesList()) {
                 double controllableWatts = sample.getControllableWatts();
                 if (sample.getStandardErrorWatts() < MAXIMUM_STANDARD_ERROR * controllableWatts) {
@@ -90,12 +104,29 @@ final class ResponseCurves {
         return Math.max(1, settings.previewInterval().toMillis() / PERIODS_PER_HOUR);
     }
 
-    /** Returns the ratio just after a curtailment begins. Unmeasured, it is 1, so that a first round never overshoots. */
+    /**
+     * Returns how long a confirmed command without a reported effect is still taken to be settling. One period is 5
+     * appliance minutes, which covers a compressor's minimum run time and the polling interval of a vendor's cloud.
+     */
+    static long getResponseTimeoutMillis(DispatchSettings settings) {
+        return getPeriodMillis(settings);
+    }
+
+    /** Returns the newest response to additions that was observed for the whole response timeout. */
+    Optional<SettlingCurve> findSettlingCurve(DeviceType type) {
+        return Optional.ofNullable(settlingCurvesByType.get(type));
+    }
+
+    /**
+     * Returns the ratio once a curtailment has settled. Unmeasured, it is 1, so that a first round never overshoots. The
+     * first period alone understates it, because it includes the response delay.
+     */
     double getInitialRatio(DeviceType type) {
         Measurement first = getMeasurements(type).get(0);
-        return first == null || Math.sqrt(first.variance) > MAXIMUM_INITIAL_STANDARD_ERROR
+        SettlingCurve settling = settlingCurvesByType.get(type);
+        return first == null || settling == null || Math.sqrt(first.variance) > MAXIMUM_INITIAL_STANDARD_ERROR
                 ? 1
-                : Math.max(0, first.ratio);
+                : Math.max(first.ratio, settling.getGain());
     }
 
     /**
@@ -183,7 +214,7 @@ final class ResponseCurves {
         return DeviceType.valueOf(deviceType).ordinal() * Cohorts.PERIOD_COUNT + periodIndex;
     }
 
-    private static double getDefaultRatio(DeviceType type, int periodIndex) {
+    static double getDefaultRatio(DeviceType type, int periodIndex) {
         double[] ratios = DEFAULT_RATIOS.getOrDefault(type, new double[] {1});
         double hour = Math.min((double) periodIndex / PERIODS_PER_HOUR, ratios.length - 1);
         int lowerIndex = (int) hour;

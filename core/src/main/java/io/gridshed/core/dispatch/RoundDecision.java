@@ -1,14 +1,13 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.core.dispatch.proto.StratumGains;
-import io.gridshed.core.observation.PowerMeasurement;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Collects the additions and releases of one round, and their expected effect. */
 final class RoundDecision {
+    private static final int BISECTION_COUNT = 30;
+
     private final DevicePools pools;
     private final SupplyCurve supply;
     private final List<StratumResponse> responses;
@@ -28,8 +27,31 @@ final class RoundDecision {
         additions = new SupplyCurve.Allocation(new int[responses.size()], new int[responses.size()]);
     }
 
-    void addWatts(double watts) {
-        additions = supply.allocateWatts(watts);
+    /**
+     * Adds devices for {@code watts} of shed, or until their commanded load reaches {@code headroomWatts}.
+     *
+     * @return whether {@code headroomWatts} reduced the addition
+     */
+    boolean addWatts(double watts, CommandedLoad load, double headroomWatts) {
+        SupplyCurve.Allocation requested = supply.allocateWatts(watts);
+        double requestedWatts = supply.getWatts(requested);
+        if (load.getAddedWatts(requested) <= headroomWatts) {
+            additions = requested;
+        } else if (headroomWatts > 0) {
+            double lowWatts = 0;
+            double highWatts = requestedWatts;
+            for (int i = 0; i < BISECTION_COUNT; i++) {
+                double middleWatts = (lowWatts + highWatts) / 2;
+                if (load.getAddedWatts(supply.allocateWatts(middleWatts)) < headroomWatts) {
+                    lowWatts = middleWatts;
+                } else {
+                    highWatts = middleWatts;
+                }
+            }
+            // Rounding up lets a target below the load of one device select that device.
+            additions = supply.allocateWatts(highWatts);
+        }
+        return supply.getWatts(additions) < requestedWatts;
     }
 
     /** Releases the same share of every stratum's releasable devices. */
@@ -38,7 +60,11 @@ final class RoundDecision {
         for (int i = 0; i < releaseCounts.length; i++) {
             releasableWatts += (releasableCounts[i] - releaseCounts[i]) * getReleaseWatts(i);
         }
-        double fraction = watts >= releasableWatts ? 1 : watts / releasableWatts;
+        releaseFraction(watts >= releasableWatts ? 1 : watts / releasableWatts);
+    }
+
+    /** Releases {@code fraction} of the devices that are still releasable. */
+    void releaseFraction(double fraction) {
         for (int i = 0; i < releaseCounts.length; i++) {
             releaseDevices(i, (int) Math.round(fraction * (releasableCounts[i] - releaseCounts[i])));
         }
@@ -64,28 +90,6 @@ final class RoundDecision {
 
     RoaringBitmap takeReleases(EventIndex index) {
         return pools.takeReleases(index, releaseCounts);
-    }
-
-    /** Returns each stratum's gains with the power of its {@code released} devices, for the next round to compare. */
-    List<StratumGains> createGains(RoaringBitmap released, DeviceReports reports) {
-        var allGains = new ArrayList<StratumGains>();
-        for (int i = 0; i < responses.size(); i++) {
-            var power = new Moments();
-            RoaringBitmap.and(released, pools.strata().getMembers(i)).forEach((int deviceIndex) -> {
-                long measurement = reports.observations().getMeasurement(deviceIndex);
-                if (PowerMeasurement.isCurtailed(measurement)) {
-                    power.addValue(PowerMeasurement.getPowerWatts(measurement));
-                }
-            });
-            StratumGains gains = responses.get(i).gains();
-            allGains.add(
-                    power.getCount() > 0
-                            ? gains.toBuilder()
-                                    .setReleasedPowerWatts(power.getMean())
-                                    .build()
-                            : gains);
-        }
-        return allGains;
     }
 
     private double getReleaseWatts(int stratumIndex) {

@@ -1,12 +1,27 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** When an event's rounds run, and which target each aims at. */
 public final class RoundSchedule {
     /** Devices are selected at most this long before they begin, so that the selection rests on fresh reports. */
     private static final long SELECTION_LEAD_MILLIS = 5 * 60_000;
+
+    /** Devices begin early enough for this share of their response to be reported by the start. */
+    private static final double LEAD_RESPONSE_FRACTION = 0.9;
+
+    /**
+     * The lead of runtime-only devices whose type no event has measured. They are switched through relays and vendors'
+     * clouds, whereas a device with its own meter is taken to respond at once.
+     */
+    private static final double DEFAULT_RUNTIME_LEAD_HOURS = 3.5 / 60;
+
+    /** A stratum with less than this share of the controllable power of the largest does not determine the lead. */
+    private static final double LEAD_POWER_FRACTION = 0.2;
 
     private RoundSchedule() {}
 
@@ -23,15 +38,30 @@ public final class RoundSchedule {
             return 0;
         }
         long lastRoundMillis = event.controllerState().getTimeMillis();
-        long selectionMillis = getBeginMillis(spec) - SELECTION_LEAD_MILLIS;
+        long selectionMillis = CommandTimes.getPlannedBeginMillis(event) - SELECTION_LEAD_MILLIS;
         return lastRoundMillis < selectionMillis
                 ? Math.min(selectionMillis, lastRoundMillis + SELECTION_LEAD_MILLIS)
                 : lastRoundMillis + settings.roundInterval().toMillis();
     }
 
-    /** Returns when the first devices begin to shed: the start, less the ramp-in. */
-    static long getBeginMillis(EventSpec spec) {
-        return spec.getStartMillis() - spec.getRampInMillis();
+    /** Returns how long the slowest large stratum of {@code index} takes to respond. */
+    static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
+        Strata strata = index.getStrata();
+        double[] stratumWatts = IntStream.range(0, strata.getStratumCount())
+                .mapToDouble(i -> strata.getMembers(i).getCardinality()
+                        * index.getDesign().getStrata(i).getControllableWatts())
+                .toArray();
+        double thresholdWatts =
+                LEAD_POWER_FRACTION * Arrays.stream(stratumWatts).max().orElse(0);
+        long runtimeLeadMillis = Math.round(
+                DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
+        return IntStream.range(0, stratumWatts.length)
+                .filter(i -> stratumWatts[i] >= thresholdWatts)
+                .mapToLong(i -> curves.findSettlingCurve(strata.getDeviceType(i))
+                        .map(curve -> curve.getRiseMillis(LEAD_RESPONSE_FRACTION))
+                        .orElse(strata.isEstimated(i) ? runtimeLeadMillis : 0))
+                .max()
+                .orElse(0);
     }
 
     /** Returns the shed that should be delivered at {@code timeMillis}. */
@@ -39,20 +69,23 @@ public final class RoundSchedule {
         if (timeMillis >= spec.getStartMillis()) {
             return (double) spec.getTargetWatts();
         }
-        long beginMillis = getBeginMillis(spec);
+        long beginMillis = CommandTimes.getPlannedBeginMillis(spec, 0);
         return timeMillis <= beginMillis
                 ? 0
                 : (double) spec.getTargetWatts() * (timeMillis - beginMillis) / spec.getRampInMillis();
     }
 
     /** Returns the shed that a round at {@code nowMillis} should have assigned, which is ahead of what is delivered. */
-    static double getAssignmentTargetWatts(EventSpec spec, long nowMillis, DispatchSettings settings) {
-        long beginMillis = getBeginMillis(spec);
+    static double getAssignmentTargetWatts(EventSpec spec, long leadMillis, long nowMillis, DispatchSettings settings) {
+        long beginMillis = CommandTimes.getPlannedBeginMillis(spec, leadMillis);
         if (nowMillis < beginMillis - SELECTION_LEAD_MILLIS) {
             return 0;
         }
-        return getTargetWatts(
-                spec,
-                Math.max(nowMillis, beginMillis) + settings.roundInterval().toMillis());
+        // The longer the ramp, the less of the target is still settling at its end, and the less lead that end needs.
+        long spanMillis = spec.getStartMillis() - beginMillis;
+        long rampMillis = spanMillis - leadMillis * leadMillis / Math.max(1, spanMillis);
+        long elapsedMillis =
+                Math.max(0, nowMillis - beginMillis) + settings.roundInterval().toMillis();
+        return (double) spec.getTargetWatts() * Math.min(1, (double) elapsedMillis / Math.max(1, rampMillis));
     }
 }

@@ -7,12 +7,14 @@ import java.util.Optional;
  * An event's live shed: for each stratum, what the treated arm would draw at the control arm's mean, less what it draws.
  *
  * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
- * @param pendingWatts the expected effect of the commands that have not taken effect yet
+ * @param estimatedWatts the part of {@code shedWatts} from strata without power meters
+ * @param pendingWatts the expected effect of the commands that devices have not confirmed or begun yet
  * @param departedWatts the expected loss from devices that left since the last round without its command
  * @param withdrawnWatts the expected effect of the lost commands that this round withdraws; no longer pending
  */
 record ShedEstimate(
         double shedWatts,
+        double estimatedWatts,
         double standardErrorWatts,
         double pendingWatts,
         double departedWatts,
@@ -22,12 +24,17 @@ record ShedEstimate(
     private static final double MINIMUM_COVERAGE = 0.25;
 
     /** The estimate of an event that has selected no device. */
-    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0);
+    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0, 0);
 
     /** Combines the strata, or returns nothing if too few devices report. The two lists are parallel. */
     static Optional<ShedEstimate> combineStrata(
-            List<StratumSample> samples, List<StratumResponse> responses, double departedWatts, double withdrawnWatts) {
+            Strata strata,
+            List<StratumSample> samples,
+            List<StratumResponse> responses,
+            double departedWatts,
+            double withdrawnWatts) {
         double shedWatts = 0;
+        double estimatedWatts = 0;
         double variance = 0;
         double pendingWatts = 0;
         long treatedCount = 0;
@@ -37,22 +44,25 @@ record ShedEstimate(
             StratumSample sample = samples.get(i);
             StratumResponse response = responses.get(i);
             treatedCount += sample.treatedCount;
+            coveredCount += sample.reportingTreatedCount;
             pendingWatts += sample.pendingAdditionCount * response.additionWatts()
                     - sample.pendingReleaseCount * response.releaseWatts();
             Moments controls = sample.controlPower;
             if (controls.getCount() == 0) {
                 double expectedWatts = sample.curtailedCount * response.additionWatts();
                 shedWatts += expectedWatts;
+                estimatedWatts += strata.isEstimated(i) ? expectedWatts : 0;
                 variance += expectedWatts * expectedWatts;
                 continue;
             }
-            coveredCount += sample.reportingTreatedCount;
             reportAgeMillis.addMoments(sample.reportAgeMillis);
             Cohorts.Shed curtailed = sample.curtailed.estimateShed(controls.getMean(), response.additionWatts());
             Cohorts.Shed released = sample.released.estimateShed(controls.getMean(), 0);
-            shedWatts += curtailed.watts()
+            double stratumWatts = curtailed.watts()
                     + released.watts()
                     + sample.deviatingPower.getCount() * (controls.getMean() - sample.deviatingPower.getMean());
+            shedWatts += stratumWatts;
+            estimatedWatts += strata.isEstimated(i) ? stratumWatts : 0;
             // The treated arm's own unobserved baseline, plus the sampling error of the control mean.
             double comparedCount = sample.treatedCount - sample.pendingAdditionCount;
             variance += controls.getVariance() * comparedCount * (1 + comparedCount / controls.getCount())
@@ -63,6 +73,7 @@ record ShedEstimate(
                 ? Optional.empty()
                 : Optional.of(new ShedEstimate(
                         shedWatts,
+                        estimatedWatts,
                         Math.sqrt(variance),
                         pendingWatts,
                         departedWatts,

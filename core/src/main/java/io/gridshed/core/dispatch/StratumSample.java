@@ -17,6 +17,9 @@ final class StratumSample {
     /** A device may begin this long after a change takes effect, because its bound on region time is conservative. */
     private static final long START_TOLERANCE_MILLIS = 3000;
 
+    /** The weight of the survey in the controllable power, in controls. It matters only where controls are few. */
+    private static final double SURVEY_WEIGHT = 10;
+
     /** Says until when a device that can no longer be reached stays curtailed. */
     @FunctionalInterface
     interface LeaseLookup {
@@ -27,6 +30,14 @@ final class StratumSample {
     final Moments controllablePower = new Moments();
     final Cohorts curtailed;
     final Cohorts released;
+
+    /** The curtailed devices, and those that a round released, by step of a {@link SettlingCurve}. */
+    final Cohorts settlingAdditions = new Cohorts(SettlingCurve.STEP_MILLIS);
+
+    final Cohorts settlingReleases = new Cohorts(SettlingCurve.STEP_MILLIS);
+
+    /** All assigned devices, whatever they report, by period of a {@link ResponseCurves} since they began. */
+    final int[] assignedCountsByPeriod = new int[Cohorts.PERIOD_COUNT];
 
     /** Reports that contradict the desired state. They count as they are, and are not used for imputation. */
     final Moments deviatingPower = new Moments();
@@ -57,20 +68,32 @@ final class StratumSample {
     private final DeviceReports reports;
     private final LeaseLookup leases;
     private final long roundIntervalMillis;
+    private final long periodMillis;
 
     StratumSample(DeviceType type, DeviceReports reports, LeaseLookup leases, DispatchSettings settings) {
         this.type = type;
         this.reports = reports;
         this.leases = leases;
         roundIntervalMillis = settings.roundInterval().toMillis();
-        long periodMillis = ResponseCurves.getPeriodMillis(settings);
-        curtailed = new Cohorts(periodMillis, roundIntervalMillis * 3 / 2);
-        released = new Cohorts(periodMillis, roundIntervalMillis * 3 / 2);
+        periodMillis = ResponseCurves.getPeriodMillis(settings);
+        curtailed = new Cohorts(periodMillis);
+        released = new Cohorts(periodMillis);
+    }
+
+    boolean hasControls() {
+        return controlPower.getCount() > 0;
+    }
+
+    /** Returns the mean controllable power of a member, given that it was {@code surveyWatts} at the survey. */
+    double estimateControllableWatts(double surveyWatts) {
+        double controlCount = (double) controllablePower.getCount();
+        return (controlCount * controllablePower.getMean() + SURVEY_WEIGHT * surveyWatts)
+                / (controlCount + SURVEY_WEIGHT);
     }
 
     void addControlDevice(int deviceIndex) {
-        long measurement = reports.observations().getMeasurement(deviceIndex);
-        if (reports.isRecent(measurement)) {
+        long measurement = reports.getMeasurement(deviceIndex);
+        if (measurement != PowerMeasurement.UNKNOWN) {
             int powerWatts = PowerMeasurement.getPowerWatts(measurement);
             controlPower.addValue(powerWatts);
             controllablePower.addValue(DeviceReports.getControllableWatts(
@@ -80,8 +103,8 @@ final class StratumSample {
 
     /** Counts the device's report if it is recent and was taken after {@code beginMillis}. */
     void addInitialCohortDevice(int deviceIndex, long beginMillis, boolean isRotated) {
-        long measurement = reports.observations().getMeasurement(deviceIndex);
-        if (reports.isRecent(measurement)
+        long measurement = reports.getMeasurement(deviceIndex);
+        if (measurement != PowerMeasurement.UNKNOWN
                 && (PowerMeasurement.isCurtailed(measurement)
                         || PowerMeasurement.getTimeMillis(measurement) > beginMillis + START_TOLERANCE_MILLIS)) {
             initialCohortPower.addValue(PowerMeasurement.getPowerWatts(measurement));
@@ -91,10 +114,11 @@ final class StratumSample {
 
     /** Adds a device that {@code change} assigned to the event, to begin at {@code effectiveMillis}. */
     void addAssignedDevice(int deviceIndex, AssignmentChange change, long effectiveMillis) {
-        long measurement = reports.observations().getMeasurement(deviceIndex);
+        long measurement = reports.getLastMeasurement(deviceIndex);
 
         long ageMillis = reports.nowMillis() - effectiveMillis;
-        boolean isRecent = countTreatedDevice(measurement);
+        boolean isRecent = countTreatedDevice(deviceIndex);
+        assignedCountsByPeriod[Math.clamp(ageMillis / periodMillis, 0, Cohorts.PERIOD_COUNT - 1)]++;
         if (ageMillis < 0) {
             pendingAdditionCount += isRecent ? 1 : 0;
         } else if (measurement == PowerMeasurement.UNKNOWN) {
@@ -103,6 +127,7 @@ final class StratumSample {
             if (isRecent) {
                 curtailedCount++;
                 curtailed.addReport(ageMillis, readPowerWatts(measurement));
+                settlingAdditions.addReport(centerInStep(ageMillis), PowerMeasurement.getPowerWatts(measurement));
             } else {
                 addSilentCurtailedDevice(deviceIndex, ageMillis);
             }
@@ -120,7 +145,7 @@ final class StratumSample {
 
     /** Adds a device that {@code change} released. It stays in the treated arm, so its rebound counts. */
     void addReleasedDevice(int deviceIndex, AssignmentChange change) {
-        long measurement = reports.observations().getMeasurement(deviceIndex);
+        long measurement = reports.getLastMeasurement(deviceIndex);
         long ageMillis = reports.nowMillis() - change.timeMillis();
         if (measurement != PowerMeasurement.UNKNOWN
                 && !PowerMeasurement.isCurtailed(measurement)
@@ -129,10 +154,13 @@ final class StratumSample {
             // Its command was withdrawn before it began, so it has no rebound.
             return;
         }
-        boolean isRecent = countTreatedDevice(measurement);
+        boolean isRecent = countTreatedDevice(deviceIndex);
         if (measurement == PowerMeasurement.UNKNOWN || !PowerMeasurement.isCurtailed(measurement)) {
             if (isRecent) {
                 released.addReport(ageMillis, readPowerWatts(measurement));
+                if (change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_ROUND) {
+                    settlingReleases.addReport(centerInStep(ageMillis), PowerMeasurement.getPowerWatts(measurement));
+                }
             } else {
                 released.addUnreportedDevice(ageMillis);
             }
@@ -157,8 +185,8 @@ final class StratumSample {
         }
     }
 
-    private boolean countTreatedDevice(long measurement) {
-        boolean isRecent = reports.isRecent(measurement);
+    private boolean countTreatedDevice(int deviceIndex) {
+        boolean isRecent = reports.isReporting(deviceIndex);
         treatedCount++;
         reportingTreatedCount += isRecent ? 1 : 0;
         return isRecent;
@@ -168,6 +196,7 @@ final class StratumSample {
         long remainingMillis = leases.getExpiryMillis(deviceIndex) - reports.nowMillis();
         if (remainingMillis > 0) {
             curtailed.addUnreportedDevice(ageMillis);
+            settlingAdditions.addUnreportedDevice(centerInStep(ageMillis));
             expiringCount += remainingMillis <= roundIntervalMillis ? 1 : 0;
         } else {
             released.addUnreportedDevice(-remainingMillis);
@@ -177,5 +206,10 @@ final class StratumSample {
     private int readPowerWatts(long measurement) {
         reportAgeMillis.addValue((double) (reports.nowMillis() - PowerMeasurement.getTimeMillis(measurement)));
         return PowerMeasurement.getPowerWatts(measurement);
+    }
+
+    /** Rounds see ages near multiples of a step. The offset keeps their jitter from moving a cohort between steps. */
+    private static long centerInStep(long ageMillis) {
+        return ageMillis + SettlingCurve.STEP_MILLIS / 2;
     }
 }

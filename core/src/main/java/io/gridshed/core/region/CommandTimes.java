@@ -35,6 +35,16 @@ public final class CommandTimes {
         }
     }
 
+    /** Returns when the first devices begin under the newest revision of {@code event}. */
+    public static long getPlannedBeginMillis(RegionEvent event) {
+        return getPlannedBeginMillis(event.getSpec(), event.controllerState().getLeadMillis());
+    }
+
+    /** Returns when the first devices begin: the start, less the ramp-in or {@code leadMillis}, whichever is longer. */
+    public static long getPlannedBeginMillis(EventSpec spec, long leadMillis) {
+        return spec.getStartMillis() - Math.max(spec.getRampInMillis(), leadMillis);
+    }
+
     /** Returns when the target began to hold. It is not before {@link #getEndMillis} if the event ended before its start. */
     public long getStartMillis() {
         EventRevision first = event.revisions().getFirst();
@@ -59,7 +69,7 @@ public final class CommandTimes {
         return followAmends(
                 change.logIndex(),
                 Math.max(change.timeMillis(), change.notBeforeMillis()),
-                spec -> spec.getStartMillis() - spec.getRampInMillis());
+                spec -> getPlannedBeginMillis(spec, event.controllerState().getLeadMillis()));
     }
 
     /** Returns when the event's end or cancel ended the curtailment of a device that was not released before. */

@@ -133,8 +133,9 @@ final class EventLifecycle {
             amended = data.events.releaseDevices(
                     amended, outOfScope, AssignmentCause.ASSIGNMENT_CAUSE_SCOPE_CHANGE, context);
         }
-        long beginMillis = spec.getStartMillis() - spec.getRampInMillis();
-        boolean isBeginChanged = beginMillis != previous.getStartMillis() - previous.getRampInMillis();
+        long beginMillis = CommandTimes.getPlannedBeginMillis(amended.event());
+        long previousBeginMillis = CommandTimes.getPlannedBeginMillis(tracked.event());
+        boolean isBeginChanged = beginMillis != previousBeginMillis;
         // A new target or priority changes no desired state. The next round acts on it.
         if (!isBeginChanged
                 && spec.getEndMillis() == previous.getEndMillis()
@@ -143,9 +144,7 @@ final class EventLifecycle {
             return amended;
         }
         // A duration limit counts from the begin. It does not follow a later one, which a device may never receive.
-        long advanceMillis = Math.max(
-                0,
-                previous.getStartMillis() - previous.getRampInMillis() - Math.max(beginMillis, context.timeMillis()));
+        long advanceMillis = Math.max(0, previousBeginMillis - Math.max(beginMillis, context.timeMillis()));
         if (advanceMillis > 0) {
             amended = amended.withAdvancedLimits(advanceMillis)
                     .withUsage(amended.usage().withAmendedBegin(beginMillis));

@@ -5,7 +5,7 @@ package io.gridshed.simulator.dispatch;
  * another kind of baseline, so that the alternatives can be compared without being in production code.
  */
 enum Feedback {
-    /** The true power of every device. */
+    /** What the meter of every device reports. */
     CONTROL_GROUP,
 
     /** Devices never commanded report their mean over the previous 10 days, as in an unadjusted 10-in-10 baseline. */
@@ -22,7 +22,7 @@ enum Feedback {
             return (isBattery ? 0 : device.ratedWatts) - (device.isCurtailed ? device.ratedWatts : 0);
         }
         if (this == CONTROL_GROUP || device.startCount > 0) {
-            return (int) Math.round(device.appliance.getPowerWatts());
+            return (int) Math.round(device.appliance.getReportedWatts());
         }
         int wattHours = 0;
         for (int day = 1; day <= BASELINE_DAY_COUNT; day++) {

@@ -6,11 +6,21 @@ import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
 import io.gridshed.simulator.appliance.LoadModel;
+import io.gridshed.simulator.appliance.MeterSettings;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.Map;
 
-/** The appliances of a closed-loop run. */
-record LoopFleet(LoadModel loadModel, Map<DeviceType, DeviceTypeSettings> deviceTypes, BehaviorSettings behavior) {
+/**
+ * The appliances of a closed-loop run.
+ *
+ * @param zeroThermostatFraction the share of thermostats that always report 0 W
+ */
+record LoopFleet(
+        LoadModel loadModel,
+        Map<DeviceType, DeviceTypeSettings> deviceTypes,
+        BehaviorSettings behavior,
+        MeterSettings meters,
+        double zeroThermostatFraction) {
     private static final Map<DeviceType, DeviceTypeSettings> PEAK_EVENT_TYPES = Map.of(
             DeviceType.THERMOSTAT, new DeviceTypeSettings(0.55, 1.6, 0.32, 0.1, 1.0),
             DeviceType.WATER_HEATER, new DeviceTypeSettings(0.30, 4.0, 4.0, 0.1, 0.08),
@@ -60,8 +70,12 @@ record LoopFleet(LoadModel loadModel, Map<DeviceType, DeviceTypeSettings> device
                     DeviceType.EV_CHARGER, new DeviceTypeSettings(0.1, 0.6, 0.6, 0.03, 1.0)),
             PHYSICAL.behavior());
 
+    LoopFleet(LoadModel loadModel, Map<DeviceType, DeviceTypeSettings> deviceTypes, BehaviorSettings behavior) {
+        this(loadModel, deviceTypes, behavior, MeterSettings.EXACT, 0);
+    }
+
     ApplianceModel createModel(long seed, long originMillis) {
-        return new ApplianceModel(loadModel, deviceTypes, behavior, null, seed, originMillis);
+        return new ApplianceModel(loadModel, deviceTypes, behavior, meters, null, seed, originMillis);
     }
 
     DeviceType drawDeviceType(long seed, int deviceNumber) {

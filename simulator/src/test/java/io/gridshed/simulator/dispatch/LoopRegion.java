@@ -14,7 +14,6 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
@@ -24,7 +23,9 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.random.RandomStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class LoopRegion {
     private final DispatchSettings settings;
     private final int firstDeviceNumber;
     private final RoaringBitmap commandedDevices = new RoaringBitmap();
+    private final BitSet zeroMeterDevices = new BitSet();
     private final LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
     private final Map<Long, RoaringBitmap> overridingDevicesBySecond = new HashMap<>();
     private DeviceObservations observations = new DeviceObservations();
@@ -126,7 +128,7 @@ final class LoopRegion {
             LoopDevice device = devices.get(deviceIndex);
             device.advanceTo(Math.min(originMillis, state.getLoggedTimeMillis()));
             device.appliance = model.createAppliance(
-                    firstDeviceNumber + deviceIndex, state.getRegistry().getDeviceType(deviceIndex));
+                    firstDeviceNumber + deviceIndex, state.getRegistry().getDeviceType(deviceIndex), name);
             device.startCount = 0;
             device.curtailedMillis = 0;
             if (device.isOptedOut) {
@@ -210,11 +212,13 @@ final class LoopRegion {
                     .add(deviceIndex);
         }
         boolean isBattery = state.getRegistry().getDeviceType(deviceIndex) == DeviceType.BATTERY;
-        int powerWatts = feedback.getReportedWatts(
-                device,
-                isBattery,
-                nowMillis,
-                Math.round(86_400_000 / fleet.behavior().timeFactor()));
+        int powerWatts = zeroMeterDevices.get(deviceIndex)
+                ? 0
+                : feedback.getReportedWatts(
+                        device,
+                        isBattery,
+                        nowMillis,
+                        Math.round(86_400_000 / fleet.behavior().timeFactor()));
         observations.recordContact(deviceIndex, nowMillis);
         observations.recordConfirmation(deviceIndex, device.appliedIndex);
         observations.recordMeasurement(
@@ -229,13 +233,16 @@ final class LoopRegion {
         for (int deviceNumber = firstDeviceNumber; devices.size() < deviceCount; deviceNumber++) {
             DeviceType type = fleet.drawDeviceType(seed, deviceNumber);
             var device = new LoopDevice(
-                    model.createAppliance(deviceNumber, type), model.getEnrolledWatts(deviceNumber, type, name));
+                    model.createAppliance(deviceNumber, type, name), model.getEnrolledWatts(deviceNumber, type, name));
             device.isOnline = random.nextDouble() >= OFFLINE_FRACTION;
+            zeroMeterDevices.set(
+                    devices.size(),
+                    type == DeviceType.THERMOSTAT
+                            && RandomStream.drawUniform(seed, deviceNumber, "zero meter")
+                                    < fleet.zeroThermostatFraction());
             devices.add(device);
-            batch.addDevices(DeviceRecord.newBuilder()
+            batch.addDevices(model.createRecord(deviceNumber, type, name)
                     .setDeviceId("d" + deviceNumber)
-                    .setDeviceType(type.ordinal())
-                    .setRatedWatts(device.ratedWatts)
                     .setFeeder("f" + deviceNumber % FEEDER_COUNT)
                     .setProgram(PROGRAM));
             if (batch.getDevicesCount() == ENROLLMENT_BATCH_SIZE || devices.size() == deviceCount) {

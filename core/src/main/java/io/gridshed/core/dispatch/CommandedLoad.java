@@ -1,0 +1,85 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
+
+/**
+ * The shed that an event's assigned devices would deliver if all responded as their type does by default. It ignores
+ * what they report, so its limit holds when meters are wrong or devices do not respond.
+ */
+public final class CommandedLoad {
+    /** The limit of an event that sets none, as a percentage of its target. */
+    public static final int DEFAULT_LIMIT_PERCENT = 200;
+
+    /** The share of a decrease that still counts as target for one preview interval, to offset its rebound. */
+    private static final double REBOUND_ALLOWANCE_FRACTION = 0.5;
+
+    private final Strata strata;
+    private final List<StratumResponse> responses;
+    private final double assignedWatts;
+    private final double limitWatts;
+
+    /** @param samples parallel to {@code responses}, or empty while no device is selected */
+    CommandedLoad(Strata strata, List<StratumSample> samples, List<StratumResponse> responses, double limitWatts) {
+        this.strata = strata;
+        this.responses = responses;
+        this.limitWatts = limitWatts;
+        double watts = 0;
+        for (int i = 0; i < samples.size(); i++) {
+            int[] assignedCounts = samples.get(i).assignedCountsByPeriod;
+            for (int period = 0; period < assignedCounts.length; period++) {
+                watts += assignedCounts[period] == 0 ? 0 : assignedCounts[period] * getDeviceWatts(i, period);
+            }
+        }
+        assignedWatts = watts;
+    }
+
+    /** Returns the limit in force for a stored {@code limitPercent}, in which 0 selects the default. */
+    public static int resolveLimitPercent(int limitPercent) {
+        return limitPercent == 0 ? DEFAULT_LIMIT_PERCENT : limitPercent;
+    }
+
+    /** Returns the limit of {@code event}. It depends only on the event's revisions. */
+    static double computeLimitWatts(RegionEvent event, long nowMillis, DispatchSettings settings) {
+        long sinceMillis = Math.max(
+                CommandTimes.getPlannedBeginMillis(event),
+                nowMillis - settings.previewInterval().toMillis());
+        double targetWatts = (double) event.getSpec().getTargetWatts();
+        double highestWatts = targetWatts;
+        for (EventRevision revision : event.revisions().reversed()) {
+            highestWatts = Math.max(highestWatts, (double) revision.spec().getTargetWatts());
+            if (revision.timeMillis() <= sinceMillis) {
+                break;
+            }
+        }
+        return resolveLimitPercent(0)
+                / 100.0
+                * (targetWatts + REBOUND_ALLOWANCE_FRACTION * (highestWatts - targetWatts));
+    }
+
+    double getAssignedWatts() {
+        return assignedWatts;
+    }
+
+    double getLimitWatts() {
+        return limitWatts;
+    }
+
+    /** Returns the commanded load of a device that has been assigned for {@code periodIndex} whole periods. */
+    double getDeviceWatts(int stratumIndex, int periodIndex) {
+        DeviceType type = strata.getDeviceType(stratumIndex);
+        return responses.get(stratumIndex).nominalWatts() * ResponseCurves.getDefaultRatio(type, periodIndex);
+    }
+
+    /** Returns the commanded load that {@code allocation} adds. */
+    double getAddedWatts(SupplyCurve.Allocation allocation) {
+        double watts = 0;
+        for (int i = 0; i < responses.size(); i++) {
+            watts += (allocation.unusedCounts()[i] + allocation.reusedCounts()[i]) * getDeviceWatts(i, 0);
+        }
+        return watts;
+    }
+}

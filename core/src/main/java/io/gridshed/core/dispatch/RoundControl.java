@@ -1,0 +1,152 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Decides one round: applies the controller's correction within the limit on commanded load, and raises alarms. */
+final class RoundControl {
+    /** Reachable devices released per unreachable one whose lease ends. Their rebound is imputed to the latter. */
+    private static final double PROXY_RELEASE_FRACTION = 0.2;
+
+    /** Commanded load varies with the controls' power, so devices are released only above this multiple of the limit. */
+    private static final double LIMIT_RELEASE_RATIO = 1.05;
+
+    /** A shed that differs from the target by this share of it, and by this many standard errors, is off target. */
+    private static final double OFF_TARGET_FRACTION = 0.1;
+
+    private static final double OFF_TARGET_STANDARD_ERRORS = 1;
+
+    private final RegionEvent event;
+    private final RoundInputs inputs;
+    private final DispatchSettings settings;
+    private final long nowMillis;
+    private final double targetWatts;
+    private final CommandedLoad load;
+    private final RoundDecision decision;
+    private final ControllerState.Builder controllerState;
+    private final RoundMeasurement.Builder measurement;
+
+    RoundControl(RegionEvent event, RoundInputs inputs, DispatchSettings settings, long nowMillis) {
+        this.event = event;
+        this.inputs = inputs;
+        this.settings = settings;
+        this.nowMillis = nowMillis;
+        List<StratumSample> samples = inputs.samples();
+        controllerState = inputs.learnedState().toBuilder().setTimeMillis(nowMillis);
+        targetWatts = RoundSchedule.getAssignmentTargetWatts(
+                event.getSpec(), controllerState.getLeadMillis(), nowMillis, settings);
+        load = new CommandedLoad(
+                inputs.getIndex().getStrata(),
+                samples,
+                inputs.responses(),
+                CommandedLoad.computeLimitWatts(event, nowMillis, settings));
+        decision = new RoundDecision(inputs.pools(), inputs.supply(), inputs.responses());
+        measurement = RoundMeasurement.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setTargetWatts(RoundSchedule.getTargetWatts(event.getSpec(), nowMillis))
+                .setCommandedWatts(load.getAssignedWatts())
+                .setCommandLimitWatts(load.getLimitWatts())
+                .setCurtailedCount(samples.stream()
+                        .mapToInt(sample -> sample.curtailedCount)
+                        .sum())
+                .setControlCount((int) samples.stream()
+                        .mapToLong(sample -> sample.controlPower.getCount())
+                        .sum());
+        if (targetWatts == 0) {
+            decision.releaseFraction(1);
+        } else if (load.getAssignedWatts() > LIMIT_RELEASE_RATIO * load.getLimitWatts()) {
+            decision.releaseFraction(1 - load.getLimitWatts() / load.getAssignedWatts());
+        }
+        inputs.estimate().ifPresentOrElse(this::controlShed, this::repeatCapacity);
+        raiseAlarms();
+    }
+
+    RoaringBitmap takeAdditions() {
+        return decision.takeAdditions(inputs.getIndex());
+    }
+
+    /** Without a target, as after a start was postponed, unreachable devices are released too. */
+    RoaringBitmap takeReleases() {
+        return targetWatts == 0
+                ? event.assignedDevices()
+                : RoaringBitmap.or(decision.takeReleases(inputs.getIndex()), inputs.withdrawn());
+    }
+
+    ControllerState getControllerState() {
+        return controllerState.build();
+    }
+
+    RoundMeasurement getMeasurement() {
+        return measurement.build();
+    }
+
+    private void controlShed(ShedEstimate estimate) {
+        var controller = new FeedbackController(
+                settings, event.controllerState(), estimate, inputs.settling(), targetWatts, nowMillis);
+        boolean isLimited = targetWatts > 0 && applyCorrection(controller);
+        controller.saveState(controllerState, decision.getAdjustmentWatts());
+        // Additions that may still settle count in full, so that the center moves no share because of a delay.
+        double capacityWatts =
+                Math.max(0, controller.getUpperForecastWatts() + inputs.supply().getCapacityWatts());
+        double deliverableWatts = capacityWatts;
+        if (isLimited) {
+            measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT);
+            deliverableWatts = Math.max(0, controller.getForecastWatts() + decision.getAdjustmentWatts());
+        }
+        measurement
+                .setShedWatts(controller.getPresentShedWatts())
+                .setEstimatedWatts(estimate.estimatedWatts())
+                .setSettlingWatts(controller.getPendingWatts())
+                .setStandardErrorWatts(controller.getStandardErrorWatts())
+                .setCapacityWatts(capacityWatts)
+                .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));
+    }
+
+    /** Returns whether the limit on commanded load reduced the correction. */
+    private boolean applyCorrection(FeedbackController controller) {
+        double headroomWatts = load.getLimitWatts() - load.getAssignedWatts();
+        for (int i = 0; i < inputs.samples().size(); i++) {
+            StratumSample sample = inputs.samples().get(i);
+            decision.releaseDevices(i, (int) Math.round(PROXY_RELEASE_FRACTION * sample.expiringCount));
+            headroomWatts +=
+                    RoaringBitmap.andCardinality(sample.overdueDevices, inputs.withdrawn()) * load.getDeviceWatts(i, 0);
+        }
+        double correctionWatts =
+                controller.getCorrectionWatts(targetWatts - decision.getAdjustmentWatts(), inputs.eventHours());
+        if (correctionWatts < 0) {
+            decision.releaseWatts(-correctionWatts);
+        }
+        return correctionWatts > 0 && decision.addWatts(correctionWatts, load, headroomWatts);
+    }
+
+    /** Without an estimate the round adds nothing, and reports the last known capacity. */
+    private void repeatCapacity() {
+        RoundMeasurement previous = event.rounds().getLast().measurement();
+        measurement.setCapacityWatts(previous.getCapacityWatts()).setShortfallWatts(previous.getShortfallWatts());
+    }
+
+    private void raiseAlarms() {
+        if (inputs.responses().stream().anyMatch(StratumResponse::isSuspended)) {
+            measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD);
+        }
+        if (!measurement.hasShedWatts()) {
+            measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN);
+        }
+        double dueWatts = measurement.getTargetWatts();
+        double toleranceWatts = Math.max(
+                OFF_TARGET_FRACTION * dueWatts, OFF_TARGET_STANDARD_ERRORS * measurement.getStandardErrorWatts());
+        if (dueWatts > 0 && Math.abs(measurement.getShedWatts() - dueWatts) > toleranceWatts) {
+            long previousMillis = event.controllerState().getDeviationStartMillis();
+            long startMillis = previousMillis == 0 ? nowMillis : previousMillis;
+            controllerState.setDeviationStartMillis(startMillis);
+            if (measurement.hasShedWatts()
+                    && nowMillis - startMillis > ResponseCurves.getResponseTimeoutMillis(settings)) {
+                measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_OFF_TARGET);
+            }
+        }
+    }
+}

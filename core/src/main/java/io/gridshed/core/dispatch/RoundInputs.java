@@ -1,0 +1,31 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.ControllerState;
+import java.util.List;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * What a round knows before it decides.
+ *
+ * @param samples empty while no device is selected
+ * @param eventHours the time since the event's first devices began, in preview intervals
+ * @param learnedState the part of the next controller state that does not depend on the round's decision
+ * @param withdrawn the devices whose lost commands the round replaces. They are released, since the commands would
+ *     otherwise add to the shed when the devices return.
+ */
+record RoundInputs(
+        DeviceSelector.Selection selection,
+        DevicePools pools,
+        SupplyCurve supply,
+        List<StratumSample> samples,
+        List<StratumResponse> responses,
+        Optional<ShedEstimate> estimate,
+        SettlingModel.Forecast settling,
+        double eventHours,
+        ControllerState learnedState,
+        RoaringBitmap withdrawn) {
+    EventIndex getIndex() {
+        return selection.index();
+    }
+}

@@ -1,0 +1,162 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.SettlingCohorts.Pending;
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.SettlingSamples;
+import io.gridshed.core.dispatch.proto.TypeSettling;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * One round's prediction of the commands that devices have confirmed, but whose effect they have not fully reported.
+ * It updates the event's {@link SettlingCurve}s with the round's reports, and derives each stratum's response from them.
+ */
+final class SettlingModel {
+    /** Time constants with which samples lose weight. The effect of a release changes with the energy deferred. */
+    private static final double ADDITION_MEMORY_HOURS = 1;
+
+    private static final double RELEASE_MEMORY_HOURS = 0.5;
+
+    /**
+     * @param residualWatts the shed of released devices, which ends without a further command, however late
+     * @param delaySeconds the mean time from an addition to the report of its effect
+     */
+    record Forecast(Pending additions, Pending releases, double residualWatts, double delaySeconds) {
+        static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0);
+    }
+
+    private final EventDesign design;
+    private final Strata strata;
+    private final List<StratumSample> samples;
+    private final long responseTimeoutMillis;
+    private final double eventHours;
+    private final double roundHours;
+
+    private final StratumResponse[] responses;
+    private final List<TypeSettling> states = new ArrayList<>();
+    private Pending additions = Pending.NONE;
+    private Pending releases = Pending.NONE;
+    private double residualWatts;
+    private double curtailedWatts;
+    private double delayWattSeconds;
+
+    /**
+     * @param samples parallel to the strata of {@code index}
+     * @param getPriorRatio the addition ratio of a type for which {@code previous} has no curve
+     * @param eventHours the time since the event's first devices began, in preview intervals
+     */
+    SettlingModel(
+            EventIndex index,
+            List<StratumSample> samples,
+            ControllerState previous,
+            ToDoubleFunction<DeviceType> getPriorRatio,
+            double eventHours,
+            DispatchSettings settings) {
+        design = index.getDesign();
+        strata = index.getStrata();
+        this.samples = samples;
+        this.eventHours = eventHours;
+        responseTimeoutMillis = ResponseCurves.getResponseTimeoutMillis(settings);
+        roundHours = (double) settings.roundInterval().toMillis()
+                / settings.previewInterval().toMillis();
+        responses = new StratumResponse[samples.size()];
+        for (DeviceType type : DeviceType.ALL) {
+            int[] stratumIndexes = IntStream.range(0, samples.size())
+                    .filter(i -> strata.getDeviceType(i) == type)
+                    .toArray();
+            if (stratumIndexes.length > 0) {
+                TypeSettling.Builder state = previous.getSettlingList().stream()
+                        .filter(stored -> stored.getDeviceType().equals(type.name()))
+                        .map(TypeSettling::toBuilder)
+                        .findAny()
+                        .orElseGet(() -> TypeSettling.newBuilder()
+                                .setDeviceType(type.name())
+                                .setPriorRatio(getPriorRatio.applyAsDouble(type)));
+                state.setAdditions(predictAdditions(stratumIndexes, state.getAdditions(), state.getPriorRatio()));
+                state.setReleases(predictReleases(stratumIndexes, state.getReleases()));
+                states.add(state.build());
+            }
+        }
+    }
+
+    /** Returns one response per stratum. */
+    List<StratumResponse> getResponses() {
+        return List.of(responses);
+    }
+
+    /** Returns the curves for the next round. */
+    List<TypeSettling> getStates() {
+        return states;
+    }
+
+    Forecast getForecast() {
+        return new Forecast(additions, releases, residualWatts, delayWattSeconds / Math.max(1, curtailedWatts));
+    }
+
+    private SettlingSamples predictAdditions(int[] stratumIndexes, SettlingSamples previous, double priorRatio) {
+        var cohorts = new SettlingCohorts(SettlingCurve.getTrackedStepCount(responseTimeoutMillis));
+        for (int i : stratumIndexes) {
+            StratumSample sample = samples.get(i);
+            if (sample.hasControls()) {
+                double controlWatts = sample.controlPower.getMean();
+                cohorts.addStratum(sample.settlingAdditions, controlWatts, controlWatts - getControllableWatts(i));
+            }
+        }
+        SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / ADDITION_MEMORY_HOURS));
+        var curve = new SettlingCurve(updated, priorRatio, responseTimeoutMillis);
+        additions = additions.addPending(cohorts.predictPending(curve));
+        for (int i : stratumIndexes) {
+            responses[i] = StratumResponse.createResponse(
+                    design.getStrata(i),
+                    strata.getMembers(i).getCardinality(),
+                    getControllableWatts(i),
+                    curve.getGain());
+            double watts = samples.get(i).curtailedCount * responses[i].additionWatts();
+            curtailedWatts += watts;
+            delayWattSeconds += watts * curve.getMeanDelaySeconds();
+        }
+        return updated;
+    }
+
+    private SettlingSamples predictReleases(int[] stratumIndexes, SettlingSamples previous) {
+        var cohorts = new SettlingCohorts(SettlingCurve.getTrackedStepCount(responseTimeoutMillis));
+        double releasedShedWatts = 0;
+        for (int i : stratumIndexes) {
+            StratumSample sample = samples.get(i);
+            if (sample.hasControls()) {
+                double controlWatts = sample.controlPower.getMean();
+                cohorts.addStratum(
+                        sample.settlingReleases,
+                        controlWatts - getControllableWatts(i),
+                        controlWatts + getReboundWatts(i));
+                releasedShedWatts +=
+                        sample.released.estimateShed(controlWatts, 0).watts();
+            }
+        }
+        SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / RELEASE_MEMORY_HOURS));
+        var curve = new SettlingCurve(updated, 1, responseTimeoutMillis);
+        releases = releases.addPending(cohorts.predictPending(curve));
+        residualWatts += Math.max(0, releasedShedWatts);
+        for (int i : stratumIndexes) {
+            double controllableWatts = getControllableWatts(i);
+            responses[i] = responses[i].withRebound(
+                    Math.max(0, curve.getGain() * (controllableWatts + getReboundWatts(i)) - controllableWatts));
+        }
+        return updated;
+    }
+
+    private double getControllableWatts(int stratumIndex) {
+        return samples.get(stratumIndex)
+                .estimateControllableWatts(design.getStrata(stratumIndex).getControllableWatts());
+    }
+
+    /** Returns the prior of a released device's rebound, which grows with the energy that it has deferred. */
+    private double getReboundWatts(int stratumIndex) {
+        double headroomWatts = design.getStrata(stratumIndex).getRatedWatts() - getControllableWatts(stratumIndex);
+        return Math.clamp(headroomWatts, 0, responses[stratumIndex].additionWatts() * eventHours);
+    }
+}

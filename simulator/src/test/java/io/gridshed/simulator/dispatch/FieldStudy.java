@@ -1,0 +1,71 @@
+package io.gridshed.simulator.dispatch;
+
+import com.google.common.base.Splitter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Prints one line for each closed-loop run of {@link FieldHold}. docs/dispatch.md gives the command line. */
+final class FieldStudy {
+    private FieldStudy() {}
+
+    /** Arguments: VARIANT[,VARIANT] DEVICE_COUNT FIRST_SEED LAST_SEED, then any of {@code failover} and {@code trace}. */
+    static void main(String[] arguments) {
+        int deviceCount = Integer.parseInt(arguments[1]);
+        List<String> options = List.of(arguments).subList(4, arguments.length);
+        for (String variant : Splitter.on(',').split(arguments[0])) {
+            for (int seed = Integer.parseInt(arguments[2]); seed <= Integer.parseInt(arguments[3]); seed++) {
+                LoopFleet fleet = FieldFleet.createVariant(variant, seed);
+                FieldHold run = FieldHold.runTimeline(
+                        fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed, options.contains("failover"));
+                double[] errors = run.getSteadyErrors();
+                System.out.printf(
+                        "%s seed=%d non_responders=%.0f%% zero_meters=%.0f%% peak=%.1f%% dip=%.1f%% error_after_5_min=%.1f%% minutes_within_2=%d/%d minutes_within_5=%d bias=%.1f%% selected=%.1f%% silent_error=%s alarms=%s%n",
+                        variant,
+                        seed,
+                        100 * fleet.behavior().confirmWithoutShedFraction(),
+                        100 * fleet.zeroThermostatFraction(),
+                        100 * run.getPeakRatio(),
+                        100 * run.getDipRatio(),
+                        100 * run.getSettledError(),
+                        countWithin(errors, 0.02),
+                        errors.length,
+                        countWithin(errors, 0.05),
+                        100 * Arrays.stream(errors).average().orElseThrow(),
+                        100.0 * run.countSelectedDevices() / deviceCount,
+                        run.hasSilentError(),
+                        run.findAlarms());
+                if (options.contains("trace")) {
+                    printTrace(run);
+                }
+            }
+        }
+    }
+
+    /** Prints the true and the reported shed at each minute of each phase, as percentages of the target. */
+    private static void printTrace(FieldHold run) {
+        for (FieldHold.Phase phase : FieldHold.PHASES) {
+            printMinutes("true", seconds -> run.getRatio(phase, seconds));
+            printMinutes(
+                    "reported",
+                    seconds ->
+                            run.loop().getSample(phase.startSeconds() + seconds).reportedWatts()
+                                    / (phase.wattsPerDevice() * run.deviceCount()));
+        }
+    }
+
+    private static void printMinutes(String label, IntToDoubleFunction getRatio) {
+        System.out.printf(
+                "%10s %s%n",
+                label,
+                IntStream.range(1, FieldHold.PHASE_SECONDS / 60)
+                        .mapToObj(minute -> "%3.0f".formatted(100 * getRatio.applyAsDouble(60 * minute)))
+                        .collect(Collectors.joining(" ")));
+    }
+
+    private static long countWithin(double[] errors, double limit) {
+        return Arrays.stream(errors).filter(error -> Math.abs(error) <= limit).count();
+    }
+}
