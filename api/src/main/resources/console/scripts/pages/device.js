@@ -72,7 +72,7 @@ function renderDevice(context, device) {
       ),
       renderPanel("Enrollment", renderEnrollment(device)),
     ),
-    live && renderPanel("Exemptions and opt-outs", renderExemptionTable(context, live.exemptions, false)),
+    live?.exemptions && renderPanel("Exemptions and opt-outs", renderExemptionTable(context, live.exemptions, false)),
     live && renderPanel("Commands, newest first", renderCommands(context, device, live.commands)),
   ];
 }

@@ -13,6 +13,7 @@ import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.device.DeviceCommand;
 import io.gridshed.cli.device.ExemptionCommand;
+import io.gridshed.cli.device.HomeCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.fleet.FleetCommand;
@@ -58,6 +59,7 @@ public final class Main {
             FleetCommand.class,
             EventCommand.class,
             DeviceCommand.class,
+            HomeCommand.class,
             ExemptionCommand.class,
             ProgramCommand.class,
             RegionCommand.class,

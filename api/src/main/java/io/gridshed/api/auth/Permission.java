@@ -24,6 +24,8 @@ public enum Permission {
     /** Why they are, which is health data. */
     READ_EXEMPTION_REASONS,
     ADD_EXEMPTIONS,
+    /** Load a medical list. The report says whether a row is already in force, and so can confirm a reason. */
+    IMPORT_EXEMPTIONS,
     /** The energy use of single households: readings, result rows and proofs. */
     READ_READINGS,
     /** Import and correct readings. */

@@ -37,6 +37,7 @@ public enum Role {
             Permission.READ_EXEMPTIONS,
             Permission.READ_EXEMPTION_REASONS,
             Permission.ADD_EXEMPTIONS,
+            Permission.IMPORT_EXEMPTIONS,
             Permission.READ_AUDIT_LOG),
     SETTLEMENT(
             Permission.READ_MONITORING,

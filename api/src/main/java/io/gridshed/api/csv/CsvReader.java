@@ -338,12 +338,8 @@ public final class CsvReader implements Closeable {
                 occurrenceCache.clear();
             }
             return occurrenceCache.computeIfAbsent(getText(), text -> {
-                if (dateFormat == null && Timestamps.hasAmbiguousDate(text)) {
-                    throw createError("has an ambiguous order of day and month; write the date as YYYY-MM-DD, or state"
-                            + " the date format, as in --date-format " + DateFormat.MONTH_FIRST);
-                }
                 try {
-                    return Timestamps.parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
+                    return Timestamps.parseOccurrences(text, zone, dateFormat);
                 } catch (IllegalArgumentException e) {
                     throw createError(String.valueOf(e.getMessage()));
                 }

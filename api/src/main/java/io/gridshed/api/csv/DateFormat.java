@@ -2,6 +2,11 @@ package io.gridshed.api.csv;
 
 import io.gridshed.api.format.InvalidInputException;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The order of a numeric date that ends with its year. The date alone does not reveal it, so the user states it. */
@@ -26,6 +31,24 @@ public enum DateFormat {
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException("date_format='%s' is not one of %s"
                         .formatted(InvalidInputException.truncateValue(text), Arrays.toString(values()))));
+    }
+
+    /** Returns the format that {@code dates} imply by a day above 12, unless none has one or they disagree. */
+    public static Optional<DateFormat> inferFormat(List<String> dates) {
+        Set<DateFormat> formats = EnumSet.noneOf(DateFormat.class);
+        for (String date : dates) {
+            Matcher match = DATE.matcher(date);
+            if (!match.find()) {
+                continue;
+            }
+            if (Integer.parseInt(match.group(1)) > 12) {
+                formats.add(DAY_FIRST);
+            }
+            if (Integer.parseInt(match.group(2)) > 12) {
+                formats.add(MONTH_FIRST);
+            }
+        }
+        return formats.size() == 1 ? formats.stream().findFirst() : Optional.empty();
     }
 
     /** Rewrites a leading date of this century with the year first. Returns any other text unchanged. */

@@ -1,6 +1,7 @@
 package io.gridshed.api.csv;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -37,6 +38,31 @@ public final class Timestamps {
             throw new IllegalArgumentException(describeClockChange("occurs twice", zone));
         }
         return instants.getFirst();
+    }
+
+    /**
+     * Parses the end of a period, as {@link #parseTimestamp} does. A date without a time includes its whole day, and a
+     * time that occurs twice is the later one.
+     */
+    public static Instant parseEnd(String text, ZoneId zone, @Nullable DateFormat dateFormat) {
+        if (text.contains(":")) {
+            return parseOccurrences(text, zone, dateFormat).getLast();
+        }
+        LocalDate date = parseOccurrences(text + " 12:00", zone, dateFormat)
+                .getFirst()
+                .atZone(zone)
+                .toLocalDate();
+        return date.plusDays(1).atStartOfDay(zone).toInstant();
+    }
+
+    /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */
+    static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
+        if (dateFormat == null && hasAmbiguousDate(text)) {
+            throw new IllegalArgumentException(
+                    "has an ambiguous order of day and month; write the date as YYYY-MM-DD, or"
+                            + " state the date format, as in --date-format " + DateFormat.MONTH_FIRST);
+        }
+        return parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
     }
 
     /** As {@link #parseTimestamp}, but returns both instants of a local time that occurs twice, the earlier first. */

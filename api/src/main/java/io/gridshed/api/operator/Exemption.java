@@ -1,5 +1,7 @@
 package io.gridshed.api.operator;
 
+import io.gridshed.api.auth.Permission;
+import io.gridshed.api.auth.Role;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deviceIds at most 100 of the devices; absent in a device's status
  * @param site {@code center}, or the region at whose API it was added; absent in a device's status
+ * @param pendingRegions the regions in which it is not in effect yet; absent if there are none
  */
 public record Exemption(
         String exemptionId,
@@ -22,4 +25,30 @@ public record Exemption(
         @Nullable List<String> homeIds,
         @Nullable String principal,
         @Nullable String site,
-        @Nullable Instant createdAt) {}
+        @Nullable Instant createdAt,
+        @Nullable List<String> pendingRegions) {
+
+    /** Removes the reasons unless {@code role} may read them. */
+    public static List<Exemption> redactAll(List<Exemption> exemptions, Role role) {
+        return role.hasPermission(Permission.READ_EXEMPTION_REASONS)
+                ? exemptions
+                : exemptions.stream().map(Exemption::withoutReason).toList();
+    }
+
+    private Exemption withoutReason() {
+        return new Exemption(
+                exemptionId,
+                kind,
+                /* reason= */ null,
+                until,
+                eventId,
+                deviceCount,
+                deviceIds,
+                homeCount,
+                homeIds,
+                principal,
+                site,
+                createdAt,
+                pendingRegions);
+    }
+}

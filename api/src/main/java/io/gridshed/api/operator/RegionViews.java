@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import io.gridshed.api.region.proto.DeviceCommand;
+import io.gridshed.api.region.proto.DeviceCurtailment;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.center.proto.RestrictionRecord;
@@ -138,8 +139,10 @@ public final class RegionViews {
                 status == null ? null : describeLiveState(status));
     }
 
-    /** @param origin the center's record, or null for a restriction that comes without its devices and homes */
-    public static Exemption describeRestriction(Restriction restriction, @Nullable RestrictionRecord origin) {
+    /** @param origin the center's record, or null for a restriction as a region knows it */
+    public static Exemption describeRestriction(
+            Restriction restriction, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
+        boolean hasIds = restriction.getDeviceIdsCount() + restriction.getHomeIdsCount() > 0;
         return new Exemption(
                 restriction.getRestrictionId(),
                 restriction.getKind() == RestrictionKind.RESTRICTION_KIND_OPT_OUT
@@ -148,17 +151,18 @@ public final class RegionViews {
                 Strings.emptyToNull(restriction.getReason()),
                 toInstant(restriction.getEndMillis()),
                 Strings.emptyToNull(restriction.getEventId()),
-                origin == null ? null : restriction.getDeviceIdsCount(),
+                hasIds ? restriction.getDeviceIdsCount() : null,
                 nullIfEmpty(restriction.getDeviceIdsList().stream()
                         .limit(MAX_LISTED_ID_COUNT)
                         .toList()),
-                origin == null ? null : restriction.getHomeIdsCount(),
+                hasIds ? restriction.getHomeIdsCount() : null,
                 nullIfEmpty(restriction.getHomeIdsList().stream()
                         .limit(MAX_LISTED_ID_COUNT)
                         .toList()),
                 origin == null ? null : origin.getPrincipal(),
                 origin == null ? null : origin.getSite(),
-                origin == null ? null : toInstant(origin.getCreatedMillis()));
+                origin == null ? null : toInstant(origin.getCreatedMillis()),
+                nullIfEmpty(pendingRegions));
     }
 
     /** The identifier follows from {@code site} and {@code requestId}, so a replay names the same restriction. */
@@ -203,12 +207,22 @@ public final class RegionViews {
                 status.hasPowerWatts() ? status.getPowerWatts() / 1e3 : null,
                 status.getIsOptedOutLocally(),
                 status.getRestrictionsList().stream()
-                        .map(restriction -> describeRestriction(restriction, null))
+                        .map(restriction -> describeRestriction(restriction, null, List.of()))
                         .toList(),
                 status.getSeasonEventCount(),
                 status.getCommandsList().stream()
                         .map(RegionViews::describeCommand)
-                        .toList());
+                        .toList(),
+                status.getFormerRegionsList(),
+                status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null);
+    }
+
+    private static DeviceDetails.Curtailment describeCurtailment(DeviceCurtailment curtailment) {
+        return new DeviceDetails.Curtailment(
+                DeviceDetails.Phase.valueOf(curtailment.getPhase().name().substring("PHASE_".length())),
+                curtailment.getEventId(),
+                curtailment.getAction(),
+                Instant.ofEpochMilli(curtailment.getEndMillis()));
     }
 
     private static DeviceDetails.Command describeCommand(DeviceCommand command) {
@@ -216,6 +230,7 @@ public final class RegionViews {
                 command.getEpoch(),
                 command.getIndex(),
                 Instant.ofEpochMilli(command.getTimeMillis()),
+                Instant.ofEpochMilli(Math.max(command.getTimeMillis(), command.getNotBeforeMillis())),
                 command.getEventId(),
                 command.getIsCurtailment(),
                 AssignmentChange.formatCause(command.getCause()));

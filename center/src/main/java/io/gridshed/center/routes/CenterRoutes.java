@@ -1,20 +1,21 @@
 package io.gridshed.center.routes;
 
 import io.gridshed.api.auth.Permission;
+import io.gridshed.api.csv.DateFormat;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
+import io.gridshed.api.http.SearchText;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.DeviceListRequest;
 import io.gridshed.api.operator.EventPreview;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.ExemptionImportReport;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.MoveRequest;
@@ -23,11 +24,14 @@ import io.gridshed.api.operator.ProgramDefinition;
 import io.gridshed.api.operator.ProgramLimits;
 import io.gridshed.api.operator.TokenDetails;
 import io.gridshed.api.operator.TokenRequest;
+import io.gridshed.api.registry.RegistryRoutes;
+import io.gridshed.center.service.AuditService;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.DeviceImporter;
 import io.gridshed.center.service.DeviceService;
 import io.gridshed.center.service.EventService;
+import io.gridshed.center.service.ExemptionImporter;
 import io.gridshed.center.service.ExemptionService;
 import io.gridshed.center.service.ProgramService;
 import io.gridshed.center.service.RegionService;
@@ -44,6 +48,7 @@ import java.util.stream.Stream;
 /** Maps the center's services to HTTP routes, and sets the permission that each requires. */
 public final class CenterRoutes {
     private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
+    private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
 
     private CenterRoutes() {}
 
@@ -52,6 +57,9 @@ public final class CenterRoutes {
                         createEventRoutes(services.events()),
                         createDeviceRoutes(services.devices(), services.importer()),
                         createLimitRoutes(services.exemptions(), services.programs()),
+                        RegistryRoutes.createRoutes(services.registry()),
+                        List.of(createExemptionImportRoute(services.exemptionImporter())),
+                        createAuditRoutes(services.audit()),
                         createAdministrationRoutes(services))
                 .flatMap(List::stream)
                 .toList();
@@ -150,14 +158,6 @@ public final class CenterRoutes {
                                 new Route.Content(Route.JSON_LINES, ImportReport.class),
                                 (request, output) -> importDevices(importer, request, output)),
                 Route.defineRoute(
-                                "GET",
-                                "/v1/devices/{device_id}",
-                                Permission.READ_DEVICES,
-                                "Read a device with its live state and commands")
-                        .respondWithJson(
-                                DeviceDetails.class,
-                                request -> devices.getDevice(request.getPathParameter("device_id"))),
-                Route.defineRoute(
                                 "POST",
                                 "/v1/credential-exports",
                                 Permission.ADMINISTER,
@@ -202,13 +202,6 @@ public final class CenterRoutes {
                         ExemptionRequest.class,
                         (request, body) -> exemptions.addExemption(Caller.fromRequest(request), body)),
                 Route.defineRoute(
-                                "GET",
-                                "/v1/exemptions",
-                                Permission.READ_EXEMPTIONS,
-                                "List the exemptions and opt-outs in force")
-                        .respondWithPage(
-                                Exemption.class, request -> exemptions.listExemptions(request.getPageRequest())),
-                Route.defineRoute(
                                 "DELETE",
                                 "/v1/exemptions/{exemption_id}",
                                 Permission.ADMINISTER,
@@ -238,6 +231,55 @@ public final class CenterRoutes {
                                 ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
     }
 
+    private static Route createExemptionImportRoute(ExemptionImporter importer) {
+        return Route.defineRoute(
+                        "POST",
+                        "/v1/exemption-imports",
+                        Permission.IMPORT_EXEMPTIONS,
+                        "Add one exemption per row of a CSV file")
+                .acceptStream(Route.CSV, MAX_EXEMPTION_FILE_BYTES)
+                .addQueryParameter("dry_run", "If true, check the file and change nothing.")
+                .addQueryParameter("file_name", "The name that errors and the audit log use.")
+                .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, if the file's dates permit both.")
+                .respondWith(new Route.Content(Route.JSON_LINES, ExemptionImportReport.class), (request, output) -> {
+                    var options = new ExemptionImporter.Options(
+                            request.getPrincipal().name(),
+                            request.findQueryParameter("file_name").orElse("request body"),
+                            request.findQueryParameter("date_format")
+                                    .map(DateFormat::parseFormat)
+                                    .orElse(null),
+                            request.getBooleanQueryParameter("dry_run"));
+                    importer.importExemptions(options, request.openBody(), output);
+                });
+    }
+
+    private static List<Route> createAuditRoutes(AuditService audit) {
+        String searchDescription = "Part of a principal, action, request_id, detail or subject, in any letter case.";
+        return List.of(
+                Route.defineRoute("GET", "/v1/audit", Permission.READ_AUDIT_LOG, "List the audit log, oldest first")
+                        .addQueryParameter("newest_first", "If true, reverse the order.")
+                        .addQueryParameter(SearchText.PARAMETER, searchDescription)
+                        .respondWithPage(
+                                AuditEntry.class,
+                                request -> audit.listEntries(
+                                        request.getPageRequest(),
+                                        request.getBooleanQueryParameter("newest_first"),
+                                        SearchText.fromRequest(request),
+                                        request.getPrincipal().role())),
+                Route.defineRoute(
+                                "GET",
+                                "/v1/audit-exports",
+                                Permission.READ_AUDIT_LOG,
+                                "Export the audit log, oldest first")
+                        .addQueryParameter(SearchText.PARAMETER, searchDescription)
+                        .respondWithStream(
+                                Route.CSV,
+                                (request, output) -> audit.exportEntries(
+                                        SearchText.fromRequest(request),
+                                        request.getPrincipal().role(),
+                                        output)));
+    }
+
     private static List<Route> createAdministrationRoutes(CenterServices services) {
         TokenService tokens = services.tokens();
         return List.of(
@@ -256,14 +298,6 @@ public final class CenterRoutes {
                                         Caller.fromRequest(request),
                                         request.getPrincipal().tokenId(),
                                         request.getPathParameter("token_id"))),
-                Route.defineRoute("GET", "/v1/audit", Permission.READ_AUDIT_LOG, "List the audit log, oldest first")
-                        .addQueryParameter("newest_first", "If true, reverse the order.")
-                        .respondWithPage(
-                                AuditEntry.class,
-                                request -> services.audit()
-                                        .listEntries(
-                                                request.getPageRequest(),
-                                                request.getBooleanQueryParameter("newest_first"))),
                 Route.defineRoute("GET", "/v1/regions", Permission.READ_MONITORING, "Read the health of every region")
                         .respondWithJson(
                                 ClusterHealth.class, _ -> services.regions().getHealth()));

@@ -3,17 +3,29 @@ package io.gridshed.center.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.SearchText;
 import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.AuditLog;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.AuditRecord;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads the audit log, and records actions whose state is kept elsewhere. */
 public final class AuditService {
+    /** A search reads this many records at a time, so that it does not delay the log's writer. */
+    private static final int READ_BATCH_SIZE = 1000;
+
     private final CenterReplica replica;
 
     AuditService(CenterReplica replica) {
@@ -40,21 +52,85 @@ public final class AuditService {
     }
 
     /** The cursor is the sequence of the last record that was read, which a restore may have lost. */
-    public Page<AuditEntry> listEntries(PageRequest page, boolean isNewestFirst) {
+    public Page<AuditEntry> listEntries(PageRequest page, boolean isNewestFirst, SearchText search, Role role) {
         long cursor = page.getNumericCursor(isNewestFirst ? Long.MAX_VALUE : 0);
-        return replica.readCurrentState(state -> {
-            AuditLog log = state.getAuditLog();
-            long position = isNewestFirst ? log.countRecordsUpTo(cursor - 1) + 1L : log.countRecordsUpTo(cursor);
-            Page<AuditRecord> records = new PageRequest(Long.toString(position), page.limit())
-                    .readLog(
-                            log.getRecordCount(),
-                            isNewestFirst,
-                            (startIndex, maxCount) -> log.listRecords(Math.toIntExact(startIndex), maxCount));
-            return new Page<>(
-                    records.items().stream().map(AuditEntry::fromRecord).toList(),
-                    records.nextCursor() == null
-                            ? null
-                            : Long.toString(records.items().getLast().getSequence()));
-        });
+        return Page.collectPage(
+                streamEntries(cursor, isNewestFirst, search, role),
+                page.limit(),
+                entry -> Long.toString(entry.sequence()),
+                entry -> entry);
+    }
+
+    /** Writes the matching entries as CSV, oldest first. */
+    public void exportEntries(SearchText search, Role role, OutputStream output) throws IOException {
+        Iterator<AuditEntry> entries =
+                streamEntries(0, /* isNewestFirst= */ false, search, role).iterator();
+        var writer = new CsvWriter(
+                output,
+                List.of(
+                        "sequence",
+                        "time",
+                        "site",
+                        "principal",
+                        "action",
+                        "subject",
+                        "request_id",
+                        "refusal",
+                        "detail",
+                        "hash"));
+        while (entries.hasNext()) {
+            AuditEntry entry = entries.next();
+            writer.addNumber(entry.sequence())
+                    .addText(entry.time().toString())
+                    .addText(entry.site())
+                    .addText(entry.principal())
+                    .addText(entry.action())
+                    .addText(entry.subject().formatValues())
+                    .addText(entry.requestId())
+                    .addText(entry.refusal())
+                    .addText(entry.detail())
+                    .addText(entry.hash())
+                    .endRow();
+        }
+        writer.close();
+    }
+
+    private Stream<AuditEntry> streamEntries(long cursor, boolean isNewestFirst, SearchText search, Role role) {
+        return Stream.iterate(
+                        replica.readCurrentState(state -> readBatch(state, cursor, isNewestFirst, role)),
+                        batch -> !batch.isEmpty(),
+                        batch -> replica.readState(state ->
+                                readBatch(state, batch.getLast().record().getSequence(), isNewestFirst, role)))
+                .flatMap(List::stream)
+                .flatMap(action -> action.findMatch(search, role).stream());
+    }
+
+    private static List<RecordWithSubjects> readBatch(
+            CenterState state, long cursor, boolean isNewestFirst, Role role) {
+        AuditLog log = state.getAuditLog();
+        int index = log.countRecordsUpTo(isNewestFirst ? cursor - 1 : cursor);
+        List<AuditRecord> records = isNewestFirst
+                ? log.listRecords(Math.max(0, index - READ_BATCH_SIZE), Math.min(index, READ_BATCH_SIZE))
+                        .reversed()
+                : log.listRecords(index, READ_BATCH_SIZE);
+        return records.stream()
+                .map(record -> new RecordWithSubjects(record, AuditSubjects.findSubjects(state, record, role)))
+                .toList();
+    }
+
+    private record RecordWithSubjects(AuditRecord record, AuditSubjects subjects) {
+        Optional<AuditEntry> findMatch(SearchText search, Role role) {
+            AuditEntry entry = AuditEntry.fromRecord(record, subjects.describeSubject(), role);
+            Stream<String> fields = Stream.of(
+                    entry.site(),
+                    entry.principal(),
+                    entry.action(),
+                    entry.requestId(),
+                    entry.refusal(),
+                    entry.detail());
+            return search.matchesAny(fields) || search.matchesAny(subjects.streamSearchFields())
+                    ? Optional.of(entry)
+                    : Optional.empty();
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import io.gridshed.api.auth.TokenAuthority;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.registry.RegistryReader;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -9,13 +10,15 @@ import io.gridshed.center.reconciliation.RegionLinks;
 /**
  * All operations of the center, for the HTTP routes and any other front end. Every method is thread-safe and may block.
  * A refusal or an unknown outcome is a {@link ProblemException}; invalid input is an {@link InvalidInputException}.
- * Callers check roles.
+ * Callers check permissions.
  */
 public record CenterServices(
         EventService events,
         DeviceService devices,
         DeviceImporter importer,
         ExemptionService exemptions,
+        ExemptionImporter exemptionImporter,
+        RegistryReader registry,
         ProgramService programs,
         TokenService tokens,
         AuditService audit,
@@ -28,6 +31,8 @@ public record CenterServices(
                 new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica, links),
                 new DeviceImporter(context, settings, replica),
                 new ExemptionService(settings, replica),
+                new ExemptionImporter(context.config(), settings, replica),
+                new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),
                 new TokenService(
                         settings, replica, new TokenAuthority(context.secrets().readTokenSecrets())),

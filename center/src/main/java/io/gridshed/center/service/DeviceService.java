@@ -6,12 +6,9 @@ import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.BootstrapNodes;
 import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.DeviceListRequest;
 import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.RegionViews;
-import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -28,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Reads, moves and removes devices, and manages their keys. */
+/** Moves and removes devices, and manages their keys. */
 public final class DeviceService {
     private final ClusterConfig config;
     private final byte[] deviceSecret;
@@ -49,23 +46,6 @@ public final class DeviceService {
         this.replica = replica;
         this.links = links;
         runner = new RequestRunner(replica);
-    }
-
-    public DeviceDetails getDevice(String deviceId) {
-        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-        int index = getDeviceIndex(directory, deviceId);
-        DeviceDirectory.Location location = directory.getLocation(index);
-        DeviceDetails.Enrollment enrollment = switch (location.ownership()) {
-            case DEVICE_OWNERSHIP_RELEASING -> DeviceDetails.Enrollment.RELEASING;
-            case DEVICE_OWNERSHIP_REMOVED -> DeviceDetails.Enrollment.REMOVED;
-            default -> DeviceDetails.Enrollment.ENROLLED;
-        };
-        RegionDeviceStatus status = links.callRegions(
-                        List.of(location.region()), link -> link.fetchDeviceStatus(deviceId))
-                .byRegion()
-                .get(location.region());
-        return RegionViews.describeDevice(
-                directory.getRecord(index), location.region(), enrollment, location.destinationRegion(), status);
     }
 
     public OperationResponse moveDevices(Caller caller, MoveRequest request) {
@@ -143,7 +123,7 @@ public final class DeviceService {
         return runner.awaitDelivery(decision, settings.exemptionTimeout());
     }
 
-    private static int getDeviceIndex(DeviceDirectory directory, String deviceId) {
+    static int getDeviceIndex(DeviceDirectory directory, String deviceId) {
         int index = directory.findDeviceIndex(deviceId);
         if (index == DeviceIdTable.NOT_FOUND) {
             throw ProblemType.NOT_FOUND.createException("Unknown device_id: " + deviceId);

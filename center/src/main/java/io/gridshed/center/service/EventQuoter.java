@@ -32,6 +32,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,11 +42,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
 public final class EventQuoter {
     private static final double MAX_UNMEASURED_FRACTION = 0.1;
+
+    /** A start up to this long ago means now. An older one is more likely in the wrong time zone. */
+    private static final Duration MAX_START_AGE = Duration.ofMinutes(5);
 
     private final ClusterConfig config;
     private final CenterSettings settings;
@@ -69,6 +74,9 @@ public final class EventQuoter {
         Optional<String> error = scope.error().or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()));
         if (error.isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
+            return;
+        }
+        if (refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
             return;
         }
         RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
@@ -114,7 +122,29 @@ public final class EventQuoter {
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
                 quotes.unreachableRegions(),
-                EventGuards.findWarnings(quoted, getGuardLimits()));
+                Stream.concat(
+                                findStartWarning(request.start()).stream(),
+                                EventGuards.findWarnings(quoted, getGuardLimits()).stream())
+                        .toList());
+    }
+
+    /** Makes {@code operation} a refusal, and returns true, if {@code start} is in the past and is not confirmed. */
+    boolean refuseUnconfirmedStart(
+            @Nullable Instant start, @Nullable Boolean confirm, OperatorRequest.Builder operation) {
+        findStartWarning(start)
+                .filter(_ -> !Boolean.TRUE.equals(confirm))
+                .ifPresent(warning -> operation.setRefusal(
+                        EventGuards.requireConfirmation(List.of(warning)).getRefusal()));
+        return operation.hasRefusal();
+    }
+
+    private Optional<String> findStartWarning(@Nullable Instant start) {
+        Duration age =
+                start == null ? Duration.ZERO : Duration.between(start, Instant.ofEpochMilli(replica.getEpochMillis()));
+        return age.compareTo(MAX_START_AGE) <= 0
+                ? Optional.empty()
+                : Optional.of("start=%s is %d minutes in the past, so the event would start at once."
+                        .formatted(start, age.toMinutes()));
     }
 
     private static EventRecord addQuotes(EventRecord draft, RegionLinks.Answers<CapacityQuote> quotes) {

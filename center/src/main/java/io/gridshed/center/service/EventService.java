@@ -70,8 +70,11 @@ public final class EventService {
         if (!Boolean.TRUE.equals(request.confirm())) {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }
-        return runRequest(
-                caller, "amend_event", List.of(eventId, request), operation -> operation.setAmendEvent(amendment));
+        return runRequest(caller, "amend_event", List.of(eventId, request), operation -> {
+            if (!quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
+                operation.setAmendEvent(amendment);
+            }
+        });
     }
 
     public OperationResponse cancelEvent(Caller caller, String eventId, CancelRequest request) {

@@ -1,10 +1,7 @@
 package io.gridshed.center.service;
 
 import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.RegionViews;
@@ -15,7 +12,7 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.stream.Stream;
 
-/** Adds, lists and removes exemptions and operator opt-outs. */
+/** Adds and removes exemptions and operator opt-outs. */
 public final class ExemptionService {
     private final CenterSettings settings;
     private final CenterReplica replica;
@@ -39,16 +36,6 @@ public final class ExemptionService {
         Decision decision = runner.commitRequest(
                 caller, "remove_exemption", exemptionId, operation -> operation.setRemoveRestrictionId(exemptionId));
         return runner.awaitDelivery(decision, settings.deliveryTimeout());
-    }
-
-    /** Lists the exemptions that are neither removed nor past their end, oldest first. */
-    public Page<Exemption> listExemptions(PageRequest page) {
-        long afterNumber = page.getNumericCursor(0);
-        return Page.collectPage(
-                streamRecordsInForce(replica).filter(record -> record.getRestrictionNumber() > afterNumber),
-                page.limit(),
-                record -> Long.toString(record.getRestrictionNumber()),
-                record -> RegionViews.describeRestriction(record.getRestriction(), record));
     }
 
     /** Streams the restrictions that are neither removed nor past their end, oldest first. */

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
+import io.gridshed.api.auth.Role;
 import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.SearchText;
 import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.api.operator.RegionViews;
 import io.gridshed.core.region.proto.EventSpec;
@@ -263,7 +265,12 @@ class PollingTest {
     }
 
     private static List<String> listActions(TestCenter center) {
-        return center.services.audit().listEntries(new PageRequest(null, 100), false).items().stream()
+        return center
+                .services
+                .audit()
+                .listEntries(new PageRequest(null, 100), false, new SearchText(""), Role.ADMINISTRATOR)
+                .items()
+                .stream()
                 .map(AuditEntry::action)
                 .toList();
     }

@@ -1,10 +1,12 @@
 package io.gridshed.cli.audit;
 
 import com.google.common.base.Ascii;
+import io.gridshed.api.auth.Permission;
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
@@ -18,15 +20,35 @@ import picocli.CommandLine.Option;
 @Command(
         name = "audit",
         description = "Read and verify the log of operator actions.",
-        subcommands = {AuditCommand.ListEntries.class, AuditCommand.Verify.class})
+        subcommands = {AuditCommand.ListEntries.class, AuditCommand.Export.class, AuditCommand.Verify.class})
 public final class AuditCommand {
     private static final String AUDIT_PATH = "/v1/audit";
     private static final int MAX_DETAIL_LENGTH = 100;
+    private static final String SEARCH_DESCRIPTION =
+            "Part of a principal, action, detail, event, exemption, home or device.";
 
     @Command(name = "list", description = "List every operator action, oldest first.")
     static final class ListEntries extends ListCommand<AuditEntry> {
+        @Option(names = "--search", paramLabel = "TEXT", description = SEARCH_DESCRIPTION)
+        private @Nullable String search;
+
         ListEntries() {
-            super(AUDIT_PATH, AuditEntry.class, "SEQUENCE", "TIME", "SITE", "PRINCIPAL", "ACTION", "REFUSED", "DETAIL");
+            super(
+                    AUDIT_PATH,
+                    AuditEntry.class,
+                    "SEQUENCE",
+                    "TIME",
+                    "SITE",
+                    "PRINCIPAL",
+                    "ACTION",
+                    "REFUSED",
+                    "SUBJECT",
+                    "DETAIL");
+        }
+
+        @Override
+        protected ApiRequest addFilters(ApiRequest request) {
+            return request.withQuery("search", search);
         }
 
         @Override
@@ -38,7 +60,19 @@ public final class AuditCommand {
                     entry.principal(),
                     entry.action(),
                     !entry.refusal().isEmpty(),
+                    Ascii.truncate(entry.subject().formatValues(), MAX_DETAIL_LENGTH, "..."),
                     Ascii.truncate(entry.detail(), MAX_DETAIL_LENGTH, "..."));
+        }
+    }
+
+    @Command(name = "export", description = "Export operator actions as CSV, oldest first.")
+    static final class Export extends DownloadCommand {
+        @Option(names = "--search", paramLabel = "TEXT", description = SEARCH_DESCRIPTION)
+        private @Nullable String search;
+
+        @Override
+        protected ApiRequest createRequest() {
+            return ApiRequest.createRequest("GET", "/v1/audit-exports").withQuery("search", search);
         }
     }
 
@@ -55,6 +89,11 @@ public final class AuditCommand {
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
             List<AuditEntry> entries = client.listAll(ApiRequest.createRequest("GET", AUDIT_PATH), AuditEntry.class);
+            if (entries.stream().anyMatch(entry -> entry.hash().isEmpty())) {
+                getErr().println("gridshed: the hashes cover exemption reasons, so verification requires one of roles="
+                        + Permission.READ_EXEMPTION_REASONS.listRoles());
+                return ExitStatus.FAILURE;
+            }
             String hash = "";
             for (AuditEntry entry : entries) {
                 if (!entry.isSuccessorOf(hash)) {

@@ -1,17 +1,20 @@
 package io.gridshed.cli.device;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.DeviceListRequest;
+import io.gridshed.api.operator.ExemptionImportReport;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.ChangeCommand;
-import io.gridshed.cli.operator.Converters;
 import java.io.IOException;
-import java.time.Instant;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +28,8 @@ import picocli.CommandLine.Option;
             ImportCommand.class,
             CredentialsCommand.class,
             ShowCommand.class,
+            ListDevicesCommand.class,
+            ExportDevicesCommand.class,
             FaultyMetersCommand.class,
             DeviceCommand.Exempt.class,
             DeviceCommand.OptOut.class,
@@ -50,18 +55,19 @@ public final class DeviceCommand {
         @Option(
                 names = "--reason",
                 paramLabel = "TEXT",
-                description = "Shown with the device, and recorded in the audit log.")
+                description = "Only the roles call_center and administrator can read it.")
         private @Nullable String reason;
 
-        @Option(
-                names = "--until",
-                paramLabel = "TIME",
-                converter = Converters.Time.class,
-                description = "When it ends (default: never).")
-        private @Nullable Instant until;
+        @Option(names = "--until", paramLabel = "TIME", description = "When it ends (default: never).")
+        private @Nullable String until;
+
+        final boolean hasOnlyFile() {
+            return homeIds == null && reason == null && until == null && selection.hasOnlyFile();
+        }
 
         final ExemptionRequest createRequest(ExemptionKind kind, @Nullable String eventId) throws IOException {
-            return new ExemptionRequest(kind, selection.readDeviceIds(), homeIds, reason, until, eventId);
+            return new ExemptionRequest(
+                    kind, selection.readDeviceIds(), homeIds, reason, getTimes().parseTime("--until", until), eventId);
         }
     }
 
@@ -69,6 +75,19 @@ public final class DeviceCommand {
             name = "exempt",
             description = "Keep devices or homes from being curtailed, for example for a medical need.")
     static final class Exempt extends RestrictionCommand {
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            Optional<Path> medicalList =
+                    hasOnlyFile() && isCenterSite() ? selection.findMedicalList() : Optional.empty();
+            if (medicalList.isEmpty()) {
+                return super.runCommand(client);
+            }
+            ExemptionImportReport report = ExemptionImportCommand.sendFile(
+                    client, ExemptionImportCommand.createRequest(medicalList.get()), getErr());
+            printResult(report, out -> ExemptionImportCommand.printReport(report, out));
+            return getExitStatus(requireNonNull(report.outcome()));
+        }
+
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             return client.addExemption(idempotencyKey, createRequest(ExemptionKind.EXEMPTION, null));

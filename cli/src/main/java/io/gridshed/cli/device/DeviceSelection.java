@@ -2,10 +2,13 @@ package io.gridshed.cli.device;
 
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.operator.Checks;
+import io.gridshed.api.registry.ExemptionColumns;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +23,24 @@ final class DeviceSelection {
             paramLabel = "FILE",
             description = "Also the devices in the device_id column of this CSV file.")
     private @Nullable Path file;
+
+    boolean hasOnlyFile() {
+        return deviceIds.isEmpty() && file != null;
+    }
+
+    /** Returns the file if it is more than a list of devices: it names homes instead, or has reasons or ends. */
+    Optional<Path> findMedicalList() throws IOException {
+        if (file == null || !Files.isRegularFile(file)) {
+            return Optional.empty();
+        }
+        try (CsvReader reader = CsvReader.openReader(file, ExemptionColumns.REQUIRED_COLUMNS)) {
+            ExemptionColumns columns = ExemptionColumns.findColumns(reader);
+            boolean isMedicalList = !columns.deviceId().isPresent()
+                    || columns.reason().isPresent()
+                    || columns.until().isPresent();
+            return isMedicalList ? Optional.of(file) : Optional.empty();
+        }
+    }
 
     List<String> readDeviceIds() throws IOException {
         List<String> allIds = new ArrayList<>(deviceIds);

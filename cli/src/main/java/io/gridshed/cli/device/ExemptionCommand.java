@@ -1,22 +1,33 @@
 package io.gridshed.cli.device;
 
+import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code gridshed exemption}. */
 @Command(
         name = "exemption",
-        description = "List and remove the exemptions and opt-outs that 'device exempt' and 'device opt-out' add.",
-        subcommands = {ExemptionCommand.ListExemptions.class, ExemptionCommand.Remove.class})
+        description = "Import a medical list; list and remove exemptions and opt-outs.",
+        subcommands = {
+            ExemptionCommand.ListExemptions.class,
+            ExemptionCommand.Remove.class,
+            ExemptionImportCommand.class
+        })
 public final class ExemptionCommand {
     @Command(name = "list", description = "List the exemptions and opt-outs in force.")
     static final class ListExemptions extends ListCommand<Exemption> {
+        @Option(names = "--search", paramLabel = "TEXT", description = "Part of an identifier or of a reason.")
+        private @Nullable String search;
+
         ListExemptions() {
             super(
                     "/v1/exemptions",
@@ -29,6 +40,7 @@ public final class ExemptionCommand {
                     "UNTIL",
                     "PRINCIPAL",
                     "SITE",
+                    "PENDING_IN",
                     "REASON");
         }
 
@@ -37,13 +49,26 @@ public final class ExemptionCommand {
             table.addRow(
                     exemption.exemptionId(),
                     exemption.kind(),
-                    exemption.deviceCount(),
-                    exemption.homeCount(),
+                    describeIds(exemption.deviceIds(), exemption.deviceCount()),
+                    describeIds(exemption.homeIds(), exemption.homeCount()),
                     exemption.eventId(),
                     exemption.until(),
                     exemption.principal(),
                     exemption.site(),
+                    exemption.pendingRegions(),
                     exemption.reason());
+        }
+
+        @Override
+        protected ApiRequest addFilters(ApiRequest request) {
+            return request.withQuery("search", search);
+        }
+
+        private static @Nullable String describeIds(@Nullable List<String> ids, @Nullable Integer count) {
+            if (ids == null || count == null) {
+                return null;
+            }
+            return count == 1 ? ids.getFirst() : ids.getFirst() + " and " + (count - 1) + " more";
         }
     }
 

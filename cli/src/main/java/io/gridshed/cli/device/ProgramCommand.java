@@ -8,7 +8,6 @@ import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,19 +46,19 @@ public final class ProgramCommand {
                 description = "The least time between a device's events.")
         private @Nullable Long minRestS;
 
-        @Option(
-                names = "--season-start",
-                paramLabel = "TIME",
-                converter = Converters.Time.class,
-                description = "Events are counted from this time.")
-        private @Nullable Instant seasonStart;
+        @Option(names = "--season-start", paramLabel = "TIME", description = "Events are counted from this time.")
+        private @Nullable String seasonStart;
 
         @Option(names = "--clear", description = "Remove the limits that are left out.")
         private boolean shouldClear;
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            var limits = new ProgramLimits(maxEventsPerSeason, maxEventDurationS, minRestS, seasonStart);
+            var limits = new ProgramLimits(
+                    maxEventsPerSeason,
+                    maxEventDurationS,
+                    minRestS,
+                    getTimes().parseTime("--season-start", seasonStart));
             return shouldClear
                     ? client.putProgram(idempotencyKey, name, limits)
                     : client.updateProgram(idempotencyKey, name, limits);

@@ -5,6 +5,7 @@ import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,11 +26,11 @@ final class ShowCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
         DeviceDetails device = client.getDevice(deviceId);
-        printResult(device, out -> printDevice(device, out));
+        printResult(device, out -> printDevice(device, out, getTimes().selectRegions(List.of(device.region()))));
         return ExitStatus.SUCCESS;
     }
 
-    private static void printDevice(DeviceDetails device, PrintWriter out) {
+    private static void printDevice(DeviceDetails device, PrintWriter out, LocalTimes times) {
         TextTable fields = TextTable.ofFields()
                 .addField("Device", device.deviceId())
                 .addField("Enrollment", device.enrollment())
@@ -49,36 +51,71 @@ final class ShowCommand extends OperatorCommand {
         DeviceDetails.Live live = device.live();
         if (live == null) {
             fields.addField("Live state", "unknown: the region is unreachable or has not received the device")
-                    .printTable(out);
+                    .printTable(out, times);
             return;
         }
-        fields.addField("Desired state", live.isCurtailment() ? "curtailed by " + live.eventId() : "released")
-                .addField("Sequence number", live.epoch() + "." + live.index())
-                .addField("Expires", live.expiresAt())
+        fields.addField("State", describeState(live));
+        DeviceDetails.Curtailment curtailment = live.curtailment();
+        if (curtailment != null) {
+            fields.addField("Event", curtailment.eventId())
+                    .addField("Action", curtailment.action())
+                    .addField("Until", curtailment.until())
+                    .addField("Lease expires", live.expiresAt());
+        }
+        fields.addField("Sequence number", live.epoch() + "." + live.index())
                 .addField("Confirmed", live.isConfirmed())
                 .addField("Last heard", live.lastHeard() == null ? "never" : live.lastHeard())
                 .addField("Power (kW)", live.powerKw())
                 .addField("Opted out at home", live.isOptedOutLocally())
-                .addField("Events this season", live.seasonEventCount());
-        for (Exemption exemption : live.exemptions()) {
-            fields.addField(
-                    exemption.kind() == ExemptionKind.OPT_OUT ? "Opt-out" : "Exemption",
-                    Stream.of(exemption.exemptionId(), exemption.eventId(), exemption.until(), exemption.reason())
-                            .filter(Objects::nonNull)
-                            .toList());
-        }
-        fields.printTable(out);
+                .addField("Events this season", live.seasonEventCount())
+                .addField("History missing from", live.missingHistoryRegions());
+        addExemptions(fields, live.exemptions());
+        fields.printTable(out, times);
         if (!live.commands().isEmpty()) {
             out.println();
-            var table = new TextTable(List.of("TIME", "SEQUENCE", "EVENT", "ACTION", "CAUSE"));
+            var table = new TextTable(List.of("START", "ISSUED", "SEQUENCE", "EVENT", "ACTION", "CAUSE"));
             live.commands()
                     .forEach(command -> table.addRow(
+                            command.start(),
                             command.time(),
                             command.epoch() + "." + command.index(),
                             command.eventId(),
                             command.isCurtailment() ? "curtail" : "release",
                             command.cause()));
-            table.printTable(out);
+            table.printTable(out, times);
+        }
+    }
+
+    static String describeState(DeviceDetails.Live live) {
+        DeviceDetails.Curtailment curtailment = live.curtailment();
+        if (curtailment == null) {
+            return "normal operation";
+        }
+        return switch (curtailment.phase()) {
+            case SCHEDULED -> "curtailment scheduled";
+            case ACTIVE -> live.isConfirmed() ? "curtailed" : "curtailment sent, not confirmed";
+            case RESTORE_WINDOW -> "curtailed, in the restore window";
+            case CANCEL_RAMP -> "curtailed, in a cancel ramp";
+            case RELEASE_UNCONFIRMED -> "release sent, not confirmed";
+        };
+    }
+
+    static void addExemptions(TextTable fields, @Nullable List<Exemption> exemptions) {
+        if (exemptions == null) {
+            fields.addField("Exemptions", "not shown to this role");
+            return;
+        }
+        for (Exemption exemption : exemptions) {
+            fields.addField(
+                            exemption.kind() == ExemptionKind.OPT_OUT ? "Opt-out" : "Exemption",
+                            Stream.of(
+                                            exemption.exemptionId(),
+                                            exemption.eventId(),
+                                            exemption.until(),
+                                            exemption.reason())
+                                    .filter(Objects::nonNull)
+                                    .toList())
+                    .addField("  PENDING in", exemption.pendingRegions());
         }
     }
 }

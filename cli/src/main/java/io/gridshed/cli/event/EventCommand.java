@@ -11,10 +11,12 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,8 +46,8 @@ public final class EventCommand {
 
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            EventPreview preview = client.previewEvent(options.createRequest(null, null, false));
-            printResult(preview, out -> EventText.printPreview(preview, out));
+            EventPreview preview = client.previewEvent(options.createRequest(getTimes(), null, null, false));
+            printResult(preview, out -> EventText.printPreview(preview, out, getTimes()));
             return ExitStatus.SUCCESS;
         }
     }
@@ -66,7 +68,7 @@ public final class EventCommand {
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            return client.createEvent(idempotencyKey, options.createRequest(eventId, name, isConfirmed));
+            return client.createEvent(idempotencyKey, options.createRequest(getTimes(), eventId, name, isConfirmed));
         }
     }
 
@@ -81,12 +83,11 @@ public final class EventCommand {
         @Option(
                 names = "--start",
                 paramLabel = "TIME",
-                converter = Converters.Time.class,
                 description = "The new start of an event that has not begun. The end does not move with it.")
-        private @Nullable Instant start;
+        private @Nullable String start;
 
-        @Option(names = "--end", paramLabel = "TIME", converter = Converters.Time.class, description = "The new end.")
-        private @Nullable Instant end;
+        @Option(names = "--end", paramLabel = "TIME", description = "The new end.")
+        private @Nullable String end;
 
         @Option(
                 names = "--restore-window",
@@ -100,8 +101,19 @@ public final class EventCommand {
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+            LocalTimes times = getTimes();
+            Instant reference = null;
+            if (LocalTimes.isLocal(start) || LocalTimes.isLocal(end)) {
+                EventSummary event = client.getEventStatus(eventId).event();
+                times = times.selectRegions(event.sharesMw().keySet());
+                reference = start == null ? event.end() : event.start();
+            }
+            Instant startTime = times.parseTime("--start", start, reference);
+            Instant endTime = times.parseTime("--end", end, startTime == null ? reference : startTime);
             return client.amendEvent(
-                    idempotencyKey, eventId, new AmendRequest(targetMw, start, end, restoreWindowS, isConfirmed));
+                    idempotencyKey,
+                    eventId,
+                    new AmendRequest(targetMw, startTime, endTime, restoreWindowS, isConfirmed));
         }
     }
 
@@ -153,9 +165,11 @@ public final class EventCommand {
         protected int runCommand(OperatorClient client) throws IOException {
             EventStatus status = client.getEventStatus(eventId);
             printResult(status, out -> {
-                EventText.printStatus(status, out);
+                LocalTimes times =
+                        getTimes().selectRegions(status.event().sharesMw().keySet());
+                EventText.printStatus(status, out, times);
                 if (showsRounds) {
-                    EventText.printRounds(status, out);
+                    EventText.printRounds(status, out, times);
                 }
             });
             return ExitStatus.SUCCESS;
@@ -170,12 +184,13 @@ public final class EventCommand {
 
         @Override
         protected void addRow(TextTable table, EventSummary event) {
+            ZoneId zone = getTimes().selectRegions(event.sharesMw().keySet()).getOutputZone();
             table.addRow(
                     event.eventId(),
                     event.state(),
                     event.targetMw(),
-                    event.start(),
-                    event.end(),
+                    event.start().atZone(zone),
+                    event.end().atZone(zone),
                     event.sharesMw().keySet(),
                     event.name());
         }

@@ -4,6 +4,7 @@ import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.Scope;
 import io.gridshed.cli.operator.Converters;
+import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Instant;
 import java.util.List;
@@ -18,16 +19,15 @@ final class EventOptions {
     @Option(
             names = "--start",
             paramLabel = "TIME",
-            converter = Converters.Time.class,
-            description = "When the target must hold (default: now).")
-    private @Nullable Instant start;
+            description =
+                    "When the target must hold, in the region's time: 17:00 or '2026-07-01 17:00' (default: now).")
+    private @Nullable String start;
 
     @Option(
             names = "--end",
             paramLabel = "TIME",
-            converter = Converters.Time.class,
-            description = "When the event ends. Give this or --duration.")
-    private @Nullable Instant end;
+            description = "When the event ends; without a date, on that of the start. Give this or --duration.")
+    private @Nullable String end;
 
     @Option(
             names = "--duration",
@@ -76,10 +76,24 @@ final class EventOptions {
             description = "0 to 100. An event displaces those of a lower priority (default: 50).")
     private @Nullable Integer priority;
 
-    EventRequest createRequest(@Nullable String eventId, @Nullable String name, boolean isConfirmed) {
+    EventRequest createRequest(
+            LocalTimes clusterTimes, @Nullable String eventId, @Nullable String name, boolean isConfirmed) {
         Checks.checkInput((end == null) != (durationS == null), "Give exactly one of --end and --duration");
+        LocalTimes times = clusterTimes.selectRegions(regions);
+        Instant startTime = times.parseTime("--start", start);
+        Instant endTime = times.parseTime("--end", end, startTime);
         var scope = new Scope(regions, substations, feeders, deviceTypes);
         return new EventRequest(
-                eventId, name, scope, targetMw, start, end, durationS, restoreWindowS, rampInS, priority, isConfirmed);
+                eventId,
+                name,
+                scope,
+                targetMw,
+                startTime,
+                endTime,
+                durationS,
+                restoreWindowS,
+                rampInS,
+                priority,
+                isConfirmed);
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.TextTable;
 import java.io.PrintWriter;
 import java.time.format.DateTimeFormatter;
@@ -18,7 +19,9 @@ final class EventText {
 
     private EventText() {}
 
-    static void printPreview(EventPreview preview, PrintWriter out) {
+    static void printPreview(EventPreview preview, PrintWriter out, LocalTimes clusterTimes) {
+        LocalTimes times = clusterTimes.selectRegions(
+                preview.regions().stream().map(EventPreview.Region::region).toList());
         TextTable.ofFields()
                 .addField("Target (MW)", preview.targetMw())
                 .addField("Capacity (MW)", preview.capacityMw())
@@ -30,7 +33,7 @@ final class EventText {
                 .addField("Hard end", preview.hardEnd())
                 .addField("UNREACHABLE", preview.unreachableRegions())
                 .addField("Needs --confirm", preview.warnings())
-                .printTable(out);
+                .printTable(out, times);
         out.println();
         var table = new TextTable(
                 List.of("REGION", "SHARE_MW", "MW_AT_START", "CANDIDATES", "NEEDED", "LOCAL_HARD_END", "MW_BY_HOUR"));
@@ -44,10 +47,10 @@ final class EventText {
                     LOCAL_TIME.format(preview.hardEnd().atZone(region.timeZone())),
                     region.hourlyCapacityMw());
         }
-        table.printTable(out);
+        table.printTable(out, times);
     }
 
-    static void printStatus(EventStatus status, PrintWriter out) {
+    static void printStatus(EventStatus status, PrintWriter out, LocalTimes times) {
         EventSummary event = status.event();
         TextTable.ofFields()
                 .addField("Event", event.eventId() + ", revision " + event.revision())
@@ -61,7 +64,7 @@ final class EventText {
                 .addField("Hard end", event.hardEnd())
                 .addField("PENDING in", status.pendingRegions())
                 .addField("UNREACHABLE", status.unreachableRegions())
-                .printTable(out);
+                .printTable(out, times);
         out.println();
         var table = new TextTable(List.of(
                 "REGION",
@@ -92,10 +95,10 @@ final class EventText {
         status.unreachableRegions()
                 .forEach(region ->
                         table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
-        table.printTable(out);
+        table.printTable(out, times);
     }
 
-    static void printRounds(EventStatus status, PrintWriter out) {
+    static void printRounds(EventStatus status, PrintWriter out, LocalTimes times) {
         out.println();
         var table = new TextTable(
                 List.of("REGION", "ROUND", "TIME", "TARGET_MW", "MEASURED_MW", "MARGIN_MW", "ADDED", "RELEASED"));
@@ -112,6 +115,6 @@ final class EventText {
                         round.releasedCount());
             }
         }
-        table.printTable(out);
+        table.printTable(out, times);
     }
 }

@@ -29,22 +29,27 @@ public abstract class ChangeCommand extends OperatorCommand {
     }
 
     @Override
-    protected final int runCommand(OperatorClient client) throws IOException {
+    protected int runCommand(OperatorClient client) throws IOException {
         OperationResponse response = sendChange(client, idempotencyKey);
         printResult(response, out -> {
             EventSummary event = response.event();
+            LocalTimes times = getTimes()
+                    .selectRegions(event == null ? null : event.sharesMw().keySet());
+            String detail = response.detail();
             TextTable.ofFields()
                     .addField("Outcome", response.outcome())
-                    .addField("Detail", response.detail())
+                    .addField("Detail", detail == null ? null : times.localizeMessage(detail))
                     .addField("Event", event == null ? null : event.eventId() + ", revision " + event.revision())
                     .addField("Target (MW)", event == null ? null : event.targetMw())
+                    .addField("Start", event == null ? null : event.start())
+                    .addField("End", event == null ? null : event.end())
                     .addField("Hard end", event == null ? null : event.hardEnd())
                     .addField("Exemption", response.exemptionId())
                     .addField("In effect in", response.effectiveRegions())
                     .addField("PENDING in", response.pendingRegions())
                     .addField("REFUSED in", response.refusedRegions())
                     .addField("Idempotency key", response.requestId())
-                    .printTable(out);
+                    .printTable(out, times);
         });
         return getExitStatus(response.outcome());
     }

@@ -1,13 +1,11 @@
 package io.gridshed.cli.operator;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Parses the times and durations of options. */
+/** Parses the durations of options. */
 public final class Converters {
     private Converters() {}
 
@@ -20,19 +18,6 @@ public final class Converters {
                         .toSeconds();
             } catch (DateTimeParseException e) {
                 throw new TypeConversionException("'" + text + "' is not a duration, such as 90s, 15m or 1h30m");
-            }
-        }
-    }
-
-    /** Requires a UTC offset, because the operator's terminal and the region may be in different time zones. */
-    public static final class Time implements ITypeConverter<Instant> {
-        @Override
-        public Instant convert(String text) {
-            try {
-                return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
-            } catch (DateTimeParseException e) {
-                throw new TypeConversionException(
-                        "'" + text + "' is not a time with a UTC offset, such as 2026-07-01T17:00-05:00");
             }
         }
     }

@@ -32,7 +32,7 @@ public abstract class ListCommand<T> extends OperatorCommand {
         printResult(items, out -> {
             var table = new TextTable(headings);
             items.forEach(item -> addRow(table, item));
-            table.printTable(out);
+            table.printTable(out, getTimes());
         });
         return ExitStatus.SUCCESS;
     }

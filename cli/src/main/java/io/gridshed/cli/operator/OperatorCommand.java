@@ -2,8 +2,10 @@ package io.gridshed.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.api.console.Session;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
 import java.io.IOException;
@@ -27,12 +29,16 @@ public abstract class OperatorCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
 
+    private @Nullable LocalTimes times;
+
     /** Runs the command, and returns its {@link ExitStatus}. */
     protected abstract int runCommand(OperatorClient client) throws IOException;
 
     @Override
     public final Integer call() throws IOException {
         try (OperatorClient client = connection.createClient()) {
+            times = new LocalTimes(
+                    () -> client.sendRequest(ApiRequest.createRequest("GET", "/v1/session"), Session.class));
             return runCommand(client);
         } catch (ProblemException e) {
             getErr().println("gridshed: " + e.getMessage());
@@ -54,6 +60,15 @@ public abstract class OperatorCommand implements Callable<Integer> {
         } else {
             textPrinter.accept(getOut());
         }
+    }
+
+    /** Returns false if {@code --site} names a region. */
+    protected final boolean isCenterSite() {
+        return connection.isCenterSite();
+    }
+
+    protected final LocalTimes getTimes() {
+        return requireNonNull(times);
     }
 
     protected final PrintWriter getOut() {

@@ -2,26 +2,30 @@ package io.gridshed.cli.operator;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Aligns values in columns for a terminal. */
 public final class TextTable {
-    private final List<List<String>> rows = new ArrayList<>();
+    private final List<List<@Nullable Object>> valueRows = new ArrayList<>();
 
     public TextTable(List<String> headings) {
         if (!headings.isEmpty()) {
-            rows.add(headings);
+            valueRows.add(new ArrayList<>(headings));
         }
     }
 
@@ -31,7 +35,7 @@ public final class TextTable {
     }
 
     public TextTable addRow(@Nullable Object... values) {
-        rows.add(Arrays.stream(values).map(TextTable::formatValue).toList());
+        valueRows.add(Arrays.<@Nullable Object>asList(values));
         return this;
     }
 
@@ -41,7 +45,21 @@ public final class TextTable {
         return isAbsent ? this : addRow(name + ":", value);
     }
 
+    /** Prints instants in the output zone of {@code times}. */
+    public void printTable(PrintWriter out, LocalTimes times) {
+        printRows(out, times::getOutputZone);
+    }
+
+    /** Prints instants in UTC. */
     public void printTable(PrintWriter out) {
+        printRows(out, () -> ZoneOffset.UTC);
+    }
+
+    private void printRows(PrintWriter out, Supplier<ZoneId> getZone) {
+        Supplier<ZoneId> zone = Suppliers.memoize(getZone::get);
+        List<List<String>> rows = valueRows.stream()
+                .map(row -> row.stream().map(value -> formatValue(value, zone)).toList())
+                .toList();
         int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
         for (List<String> row : rows) {
             for (int column = 0; column < row.size(); column++) {
@@ -57,17 +75,20 @@ public final class TextTable {
     }
 
     /** Replaces control characters, so that a user's text cannot act on the terminal. */
-    private static String formatValue(@Nullable Object value) {
+    private static String formatValue(@Nullable Object value, Supplier<ZoneId> zone) {
         return switch (value) {
             case null -> "-";
             case Double number -> String.format(Locale.ROOT, "%.3f", number);
-            case Instant time -> time.truncatedTo(ChronoUnit.SECONDS).toString();
+            case Instant time -> LocalTimes.formatTime(time.atZone(zone.get()));
+            case ZonedDateTime time -> LocalTimes.formatTime(time);
             case Enum<?> constant -> EnumNames.formatConstant(constant);
             case Boolean isTrue -> isTrue ? "yes" : "no";
             case Collection<?> values ->
                 values.isEmpty()
                         ? "-"
-                        : values.stream().map(TextTable::formatValue).collect(Collectors.joining(", "));
+                        : values.stream()
+                                .map(element -> formatValue(element, zone))
+                                .collect(Collectors.joining(", "));
             default -> CharMatcher.javaIsoControl().replaceFrom(value.toString(), ' ');
         };
     }

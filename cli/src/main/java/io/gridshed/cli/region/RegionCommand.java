@@ -64,8 +64,8 @@ public final class RegionCommand {
                             region.lastContact());
                     details.addField(region.region(), region.detail());
                 }
-                table.printTable(out);
-                details.printTable(out);
+                table.printTable(out, getTimes());
+                details.printTable(out, getTimes());
             });
             boolean isReady =
                     health.regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY);

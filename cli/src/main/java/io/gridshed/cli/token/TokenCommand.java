@@ -8,12 +8,10 @@ import io.gridshed.api.operator.TokenDetails;
 import io.gridshed.api.operator.TokenRequest;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
-import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,17 +38,14 @@ public final class TokenCommand {
                 description = "One of ${COMPLETION-CANDIDATES}.")
         private Role role = Role.VIEWER;
 
-        @Option(
-                names = "--expires",
-                paramLabel = "TIME",
-                converter = Converters.Time.class,
-                description = "When the token expires (default: never).")
-        private @Nullable Instant expiresAt;
+        @Option(names = "--expires", paramLabel = "TIME", description = "When the token expires (default: never).")
+        private @Nullable String expiresAt;
 
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            TokenDetails token =
-                    client.issueToken(UUID.randomUUID().toString(), new TokenRequest(principal, role, expiresAt));
+            TokenDetails token = client.issueToken(
+                    UUID.randomUUID().toString(),
+                    new TokenRequest(principal, role, getTimes().parseTime("--expires", expiresAt)));
             getErr().println("Issued token_id=%s to %s with role=%s".formatted(token.tokenId(), principal, role));
             printResult(token, out -> out.println(token.token()));
             return ExitStatus.SUCCESS;

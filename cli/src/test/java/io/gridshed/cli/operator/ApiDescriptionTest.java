@@ -12,7 +12,6 @@ import io.gridshed.api.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -89,7 +88,7 @@ class ApiDescriptionTest {
                 .get("token")
                 .asText();
         for (String site : SITES) {
-            try (OperatorClient client = createClient(site, token)) {
+            try (OperatorClient client = cluster.createClient(site, token)) {
                 for (Operation operation : listOperations(site)) {
                     assertThat(getErrorStatus(client, operation))
                             .as("%s at %s", operation, site)
@@ -102,7 +101,7 @@ class ApiDescriptionTest {
     @Test
     void requiresATokenOnAllButThePublicRoutes() {
         for (String site : SITES) {
-            try (OperatorClient client = createClient(site, "not-a-token")) {
+            try (OperatorClient client = cluster.createClient(site, "not-a-token")) {
                 assertThat(listOperations(site))
                         .filteredOn(operation -> getErrorStatus(client, operation) != 401)
                         .extracting(Operation::path)
@@ -168,13 +167,5 @@ class ApiDescriptionTest {
         try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
             return client.sendRequest(ApiRequest.createRequest("GET", "/v1/openapi.json"), JsonNode.class);
         }
-    }
-
-    private OperatorClient createClient(String site, String token) {
-        return new OperatorClient(
-                List.of(cluster.config.getNode(site + "-1").getOperatorUri()),
-                cluster.directory.getSecrets().getAuthorityCertificateFile(),
-                token,
-                Duration.ZERO);
     }
 }

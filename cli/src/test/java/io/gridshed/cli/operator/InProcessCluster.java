@@ -14,6 +14,7 @@ import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
 import io.gridshed.region.RegionNode;
@@ -24,6 +25,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,10 +54,13 @@ public final class InProcessCluster implements Closeable {
     }
 
     public InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS) throws IOException {
+        this(dataDirectory, regions, readingIntervalS, ZoneOffset.UTC);
+    }
+
+    InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS, ZoneId zone) throws IOException {
         this.dataDirectory = dataDirectory;
         directory = ClusterDirectory.locateCluster(dataDirectory);
-        ClusterConfig layout =
-                new ClusterLayout(regions, ZoneOffset.UTC, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
+        ClusterConfig layout = new ClusterLayout(regions, zone, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
         // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
         JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
         config = new ClusterConfig(
@@ -85,6 +90,14 @@ public final class InProcessCluster implements Closeable {
 
     void awaitRegions() {
         await().atMost(TIMEOUT).until(() -> runCli("region status").exitStatus() == 0);
+    }
+
+    OperatorClient createClient(String site, String token) {
+        return new OperatorClient(
+                List.of(config.getNode(site + "-1").getOperatorUri()),
+                directory.getSecrets().getAuthorityCertificateFile(),
+                token,
+                Duration.ZERO);
     }
 
     /** Runs {@code gridshed} with the words of {@code command} and then {@code moreArguments}. */

@@ -44,7 +44,7 @@ public final class EventGuards {
                 limits.getMaxDurationMillis() / 3.6e6));
     }
 
-    static Decision requireConfirmation(List<String> warnings) {
+    public static Decision requireConfirmation(List<String> warnings) {
         return Decisions.refuseRequest(
                 Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
                 String.join(" ", warnings) + " To proceed, send a new request with \"confirm\": true (--confirm).");

@@ -10,6 +10,7 @@ import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -93,6 +94,19 @@ public final class Outbox {
             regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
         }
         regions.remove("");
+        return regions;
+    }
+
+    /** Returns, by restriction identifier, the regions that have devices of the restriction and have yet to confirm it. */
+    public SetMultimap<String, String> findPendingRestrictions() {
+        SetMultimap<String, String> regions = LinkedHashMultimap.create();
+        for (OutboxItem item : listItems()) {
+            Restriction restriction = item.getChange().getAddRestriction();
+            if (item.getChange().hasAddRestriction()
+                    && (!item.getRequestId().isEmpty() || restriction.getDeviceIdsCount() > 0)) {
+                regions.put(restriction.getRestrictionId(), item.getRegion());
+            }
+        }
         return regions;
     }
 

@@ -224,9 +224,9 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
     }
 
-    /** Streams the restrictions in force by identifier, without their lists of devices and homes. */
+    /** Streams the restrictions in force by identifier, with their homes but without their devices. */
     public Stream<Restriction> streamRestrictions() {
-        return data.restrictions.getRestrictions().stream().map(ActiveRestriction::getSummary);
+        return data.restrictions.getRestrictions().stream().map(ActiveRestriction::restriction);
     }
 
     /** Returns a new bitmap of the owned devices of these homes. */

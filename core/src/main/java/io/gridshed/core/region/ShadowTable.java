@@ -1,6 +1,9 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceType;
 
 /**
  * Every device's committed desired state, by {@code deviceIndex}.
@@ -24,4 +27,12 @@ public interface ShadowTable {
 
     /** Returns whether the state is a curtailment, expired or not. */
     boolean isCurtailment(int deviceIndex);
+
+    /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. */
+    long getCurtailmentEndMillis(int deviceIndex);
+
+    /** Returns what an event with {@code settings} asks of a device. */
+    static Action createAction(ActionSettings settings, DeviceType deviceType) {
+        return ShadowView.createAction(settings, deviceType);
+    }
 }

@@ -51,6 +51,12 @@ final class ShadowView implements ShadowTable {
     }
 
     @Override
+    public long getCurtailmentEndMillis(int deviceIndex) {
+        Shadow shadow = getShadow(deviceIndex);
+        return Math.min(getRestoreMillis(shadow, deviceIndex), shadow.getLimitEndMillis());
+    }
+
+    @Override
     public boolean isCurtailment(int deviceIndex) {
         return getShadow(deviceIndex).getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE;
     }
@@ -95,8 +101,7 @@ final class ShadowView implements ShadowTable {
     }
 
     private static DesiredState deriveState(Shadow shadow, int deviceIndex, DeviceType type, int packedComfortLimit) {
-        long restoreMillis = DeviceOffsets.getRestoreMillis(
-                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
+        long restoreMillis = getRestoreMillis(shadow, deviceIndex);
         Action action = Action.RELEASE;
         ComfortLimit comfortLimit = ComfortLimit.APPLIANCE_DEFAULT;
         long expiresAtMillis = 0;
@@ -118,5 +123,10 @@ final class ShadowView implements ShadowTable {
                 comfortLimit,
                 shadow.getNotBeforeMillis(),
                 expiresAtMillis);
+    }
+
+    private static long getRestoreMillis(Shadow shadow, int deviceIndex) {
+        return DeviceOffsets.getRestoreMillis(
+                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
     }
 }

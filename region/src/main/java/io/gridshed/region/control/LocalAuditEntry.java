@@ -1,11 +1,14 @@
 package io.gridshed.region.control;
 
+import io.gridshed.api.auth.Permission;
+import io.gridshed.api.auth.Role;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One action taken at a region's own API.
@@ -26,7 +29,9 @@ public record LocalAuditEntry(
         String previousHash,
         String hash) {
 
-    static LocalAuditEntry fromRecord(LocalAuditRecord record) {
+    /** Without permission to read an exemption's reason, it is empty, as are the hashes that would confirm a guess. */
+    static LocalAuditEntry fromRecord(LocalAuditRecord record, Role role) {
+        UnaryOperator<String> redactText = text -> role.hasPermission(Permission.READ_EXEMPTION_REASONS) ? text : "";
         LocalAction action = record.getAction();
         List<String> subjectIds = switch (action.getActionCase()) {
             case CANCEL -> action.getCancel().getEventIdsList();
@@ -47,8 +52,11 @@ public record LocalAuditEntry(
                 },
                 action.getRequestId(),
                 subjectIds,
-                action.hasAddRestriction() ? action.getAddRestriction().getReason() : action.getReason(),
-                HexFormat.of().formatHex(record.getPreviousHash().toByteArray()),
-                HexFormat.of().formatHex(record.getHash().toByteArray()));
+                action.hasAddRestriction()
+                        ? redactText.apply(action.getAddRestriction().getReason())
+                        : action.getReason(),
+                redactText.apply(
+                        HexFormat.of().formatHex(record.getPreviousHash().toByteArray())),
+                redactText.apply(HexFormat.of().formatHex(record.getHash().toByteArray())));
     }
 }

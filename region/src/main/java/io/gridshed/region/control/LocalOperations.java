@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
+import io.gridshed.api.auth.Role;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
@@ -9,16 +10,15 @@ import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
-import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RegionViews;
 import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.registry.RegistryReader;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
@@ -104,16 +104,8 @@ public final class LocalOperations {
                         .setDetail(Mappers.JSON.valueToTree(arguments).toString())));
     }
 
-    /** The cursor is the last exemption identifier that was read. */
-    Page<Exemption> listExemptions(PageRequest page) {
-        control.startReadBarrier().join();
-        String afterId = Strings.nullToEmpty(page.cursor());
-        return Page.collectPage(
-                state.streamRestrictions()
-                        .dropWhile(restriction -> restriction.getRestrictionId().compareTo(afterId) <= 0),
-                page.limit(),
-                Restriction::getRestrictionId,
-                restriction -> RegionViews.describeRestriction(restriction, null));
+    RegistryReader createRegistryReader() {
+        return new LocalRegistryReader(region, control, statusReader);
     }
 
     /** The cursor counts the events that are older than the last one that was read. */
@@ -149,20 +141,13 @@ public final class LocalOperations {
                 List.of(status));
     }
 
-    DeviceDetails getDevice(String deviceId) {
-        control.startReadBarrier().join();
-        return RegionViews.describeDevice(
-                region,
-                statusReader.findDeviceStatus(deviceId).orElseThrow(() -> createNotFound("device_id", deviceId)));
-    }
-
-    Page<LocalAuditEntry> listActions(PageRequest page, boolean isNewestFirst) {
+    Page<LocalAuditEntry> listActions(PageRequest page, boolean isNewestFirst, Role role) {
         control.startReadBarrier().join();
         return page.readLog(
                 state.getLastAuditSequence(),
                 isNewestFirst,
                 (afterSequence, maxCount) -> state.getAuditRecords(afterSequence, maxCount).stream()
-                        .map(LocalAuditEntry::fromRecord)
+                        .map(record -> LocalAuditEntry.fromRecord(record, role))
                         .toList());
     }
 

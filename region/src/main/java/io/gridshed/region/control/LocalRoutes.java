@@ -5,21 +5,28 @@ import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
-import io.gridshed.api.operator.DeviceDetails;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.Exemption;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.registry.RegistryRoutes;
 import io.gridshed.core.region.proto.LocalAction;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The routes of a region's own operator API. Paths and permissions equal the center's, so one client serves both. */
 final class LocalRoutes {
     private LocalRoutes() {}
 
     static List<Route> createRoutes(LocalOperations operations, ZoneId timeZone) {
+        return Stream.concat(
+                        createOperationRoutes(operations, timeZone).stream(),
+                        RegistryRoutes.createRoutes(operations.createRegistryReader()).stream())
+                .toList();
+    }
+
+    private static List<Route> createOperationRoutes(LocalOperations operations, ZoneId timeZone) {
         return List.of(
                 Route.defineRoute(
                                 "POST",
@@ -63,13 +70,6 @@ final class LocalRoutes {
                                 request -> operations.removeExemption(
                                         createAction(request), request.getPathParameter("exemption_id"))),
                 Route.defineRoute(
-                                "GET",
-                                "/v1/exemptions",
-                                Permission.READ_EXEMPTIONS,
-                                "List this region's exemptions and opt-outs")
-                        .respondWithPage(
-                                Exemption.class, request -> operations.listExemptions(request.getPageRequest())),
-                Route.defineRoute(
                                 "GET", "/v1/events", Permission.READ_EVENTS, "List this region's events, newest first")
                         .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
                         .respondWithPage(
@@ -88,14 +88,6 @@ final class LocalRoutes {
                                         request.getPathParameter("event_id"), getAfterRoundNumber(request))),
                 Route.defineRoute(
                                 "GET",
-                                "/v1/devices/{device_id}",
-                                Permission.READ_DEVICES,
-                                "Read a device of this region")
-                        .respondWithJson(
-                                DeviceDetails.class,
-                                request -> operations.getDevice(request.getPathParameter("device_id"))),
-                Route.defineRoute(
-                                "GET",
                                 "/v1/local-actions",
                                 Permission.READ_AUDIT_LOG,
                                 "List the actions taken here, oldest first")
@@ -103,7 +95,9 @@ final class LocalRoutes {
                         .respondWithPage(
                                 LocalAuditEntry.class,
                                 request -> operations.listActions(
-                                        request.getPageRequest(), request.getBooleanQueryParameter("newest_first"))),
+                                        request.getPageRequest(),
+                                        request.getBooleanQueryParameter("newest_first"),
+                                        request.getPrincipal().role())),
                 Route.defineRoute("GET", "/v1/regions", Permission.READ_MONITORING, "Read this region's health")
                         .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }

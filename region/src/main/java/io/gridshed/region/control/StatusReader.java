@@ -1,25 +1,17 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.region.proto.DeviceCommand;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.region.proto.RoundStatus;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.RegionHeader;
-import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -49,12 +41,14 @@ public final class StatusReader {
     private final ControlLog control;
     private final RegionStateMachine state;
     private final DeviceObservations observations;
+    private final DeviceStatusReader devices;
 
     public StatusReader(String nodeId, ControlLog control, DeviceObservations observations) {
         this.nodeId = nodeId;
         this.control = control;
         this.state = control.getState();
         this.observations = observations;
+        devices = new DeviceStatusReader(state, observations);
     }
 
     RegionStatus getRegionStatus() {
@@ -87,11 +81,11 @@ public final class StatusReader {
         RoaringBitmap assigned = event.assignedDevices();
         RoaringBitmap unconfirmedReleases = findUnconfirmedReleases(event);
         int confirmedCount = 0;
-        int curtailedCount = countDevices(unconfirmedReleases, this::isCurtailed);
+        int curtailedCount = countDevices(unconfirmedReleases, devices::isCurtailed);
         // One pass, because both counts read the same cache line of each device.
         for (int deviceIndex : assigned.toArray()) {
-            confirmedCount += isConfirmed(deviceIndex) ? 1 : 0;
-            curtailedCount += isCurtailed(deviceIndex) ? 1 : 0;
+            confirmedCount += devices.isConfirmed(deviceIndex) ? 1 : 0;
+            curtailedCount += devices.isCurtailed(deviceIndex) ? 1 : 0;
         }
         RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
                 .setSpec(event.getSpec())
@@ -117,57 +111,7 @@ public final class StatusReader {
     }
 
     Optional<RegionDeviceStatus> findDeviceStatus(String deviceId) {
-        DeviceRegistry registry = state.getRegistry();
-        int deviceIndex = registry.findDeviceIndex(deviceId);
-        if (deviceIndex == DeviceIdTable.NOT_FOUND) {
-            return Optional.empty();
-        }
-        DesiredState desired = state.getShadows().getDesiredState(deviceIndex);
-        RegionDeviceStatus.Builder status = RegionDeviceStatus.newBuilder()
-                .setDevice(registry.getDeviceRecord(deviceIndex))
-                .setIsOwned(registry.isOwned(deviceIndex))
-                .setDestinationRegion(registry.getDestinationRegion(deviceIndex))
-                .setEpoch(desired.sequenceNumber().epoch())
-                .setIndex(desired.sequenceNumber().index())
-                .setIsCurtailment(desired.isCurtailment())
-                .setEventId(desired.eventId())
-                .setExpiresAtMillis(desired.expiresAtMillis())
-                .setIsConfirmed(isConfirmed(deviceIndex))
-                .setLastHeardMillis(observations.getLastHeardMillis(deviceIndex))
-                .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
-                .addAllRestrictions(state.findRestrictions(deviceIndex))
-                .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
-                .addAllCommands(findCommands(deviceIndex));
-        long measurement = observations.getMeasurement(deviceIndex);
-        if (measurement != PowerMeasurement.UNKNOWN) {
-            status.setPowerWatts(PowerMeasurement.getPowerWatts(measurement));
-        }
-        return Optional.of(status.build());
-    }
-
-    private List<DeviceCommand> findCommands(int deviceIndex) {
-        List<DeviceCommand> commands = new ArrayList<>();
-        for (RegionEvent event : state.getEvents()) {
-            if (!event.selectedDevices().contains(deviceIndex)) {
-                continue;
-            }
-            for (AssignmentChange change : event.changes()) {
-                boolean isAdded = change.addedDevices().contains(deviceIndex);
-                if (isAdded || change.releasedDevices().contains(deviceIndex)) {
-                    commands.add(DeviceCommand.newBuilder()
-                            .setEpoch(change.epoch())
-                            .setIndex(change.logIndex())
-                            .setTimeMillis(change.timeMillis())
-                            .setEventId(event.getEventId())
-                            .setIsCurtailment(isAdded)
-                            .setCause(change.cause())
-                            .build());
-                }
-            }
-        }
-        // A displacement leaves one event and joins another at the same index.
-        commands.sort(Comparator.comparingLong(DeviceCommand::getIndex).thenComparing(DeviceCommand::getIsCurtailment));
-        return commands;
+        return devices.findDeviceStatus(deviceId, control.getRegionTimeMillis());
     }
 
     private RoaringBitmap findUnconfirmedReleases(RegionEvent event) {
@@ -181,15 +125,6 @@ public final class StatusReader {
         }
         unconfirmed.andNot(event.assignedDevices());
         return unconfirmed;
-    }
-
-    private boolean isConfirmed(int deviceIndex) {
-        return observations.getConfirmedIndex(deviceIndex) >= state.getShadows().getCommandIndex(deviceIndex);
-    }
-
-    private boolean isCurtailed(int deviceIndex) {
-        long measurement = observations.getMeasurement(deviceIndex);
-        return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
     }
 
     private DeviceCounts getDeviceCounts(long changeCount, long nowMillis) {

@@ -215,13 +215,15 @@ class RegionControlTest {
         assertThat(operator.sendRequest(ApiRequest.createRequest("GET", "/v1/devices/d9"), DeviceDetails.class)
                         .live()
                         .exemptions())
-                .isEqualTo(operator.getPage(
+                .extracting(Exemption::exemptionId)
+                .containsExactly(exemptionId);
+        assertThat(operator.getPage(
                                 ApiRequest.createRequest("GET", "/v1/exemptions"),
                                 Exemption.class,
                                 new PageRequest(null, 100))
                         .items())
-                .extracting(Exemption::exemptionId)
-                .containsExactly(exemptionId);
+                .extracting(Exemption::exemptionId, Exemption::reason, Exemption::homeIds)
+                .containsExactly(tuple(exemptionId, "medical", List.of("h9")));
         operator.removeExemption("remove-1", exemptionId);
         assertThat(operator.removeExemption("remove-1", exemptionId).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(quoteCandidateCount()).isEqualTo(candidateCount);

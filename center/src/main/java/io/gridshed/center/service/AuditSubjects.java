@@ -1,0 +1,72 @@
+package io.gridshed.center.service;
+
+import com.google.common.base.Splitter;
+import io.gridshed.api.auth.Permission;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an audit record concerns. It is derived from the record's decision and from the restrictions, which outlive
+ * their removal, so it is neither stored nor hashed.
+ */
+record AuditSubjects(List<EventRecord> events, List<Restriction> restrictions) {
+    private static final int MAX_LISTED_ID_COUNT = 100;
+
+    /** Leaves out the restrictions unless {@code role} may read them. */
+    static AuditSubjects findSubjects(CenterState state, AuditRecord record, Role role) {
+        List<String> eventIds = new ArrayList<>();
+        List<String> restrictionIds = new ArrayList<>();
+        if (record.getSite().equals(ClusterConfig.CENTER)) {
+            state.findDecision(record.getRequestId()).ifPresent(decision -> {
+                decision.getEventsList().forEach(event -> eventIds.add(event.getEventId()));
+                restrictionIds.add(decision.getRestrictionId());
+            });
+        } else {
+            // The detail of a region's action is the list of its events or exemptions.
+            (AuditEntry.isExemptionAction(record.getAction()) ? restrictionIds : eventIds)
+                    .addAll(Splitter.on(' ').splitToList(record.getDetail()));
+        }
+        return new AuditSubjects(
+                eventIds.stream()
+                        .flatMap(id -> state.getEvents().findEvent(id).stream())
+                        .toList(),
+                restrictionIds.stream()
+                        .filter(_ -> role.hasPermission(Permission.READ_EXEMPTIONS))
+                        .flatMap(id -> state.getRestrictions().findRestriction(id).stream())
+                        .map(RestrictionRecord::getRestriction)
+                        .toList());
+    }
+
+    /** Streams every identifier and event name, also those beyond the limit of {@link #describeSubject}. */
+    Stream<String> streamSearchFields() {
+        return describeSubject(Integer.MAX_VALUE).streamValues();
+    }
+
+    AuditEntry.Subject describeSubject() {
+        return describeSubject(MAX_LISTED_ID_COUNT);
+    }
+
+    private AuditEntry.Subject describeSubject(int maxIdCount) {
+        return new AuditEntry.Subject(
+                events.stream().map(EventRecord::getEventId).toList(),
+                events.stream().map(EventRecord::getName).toList(),
+                restrictions.stream().map(Restriction::getRestrictionId).toList(),
+                restrictions.stream()
+                        .flatMap(restriction -> restriction.getHomeIdsList().stream())
+                        .limit(maxIdCount)
+                        .toList(),
+                restrictions.stream()
+                        .flatMap(restriction -> restriction.getDeviceIdsList().stream())
+                        .limit(maxIdCount)
+                        .toList());
+    }
+}

@@ -1,0 +1,133 @@
+package io.gridshed.center.service;
+
+import com.google.common.collect.SetMultimap;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.region.proto.DeviceCommand;
+import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.api.registry.RegistryReader;
+import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the center's directory and restrictions, and asks the regions for each device's live state. */
+final class CenterRegistryReader implements RegistryReader {
+    private final CenterReplica replica;
+    private final RegionLinks links;
+
+    CenterRegistryReader(CenterReplica replica, RegionLinks links) {
+        this.replica = replica;
+        this.links = links;
+    }
+
+    @Override
+    public DeviceDetails getDevice(String deviceId) {
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        int index = DeviceService.getDeviceIndex(directory, deviceId);
+        DeviceDirectory.Location location = directory.getLocation(index);
+        DeviceDetails.Enrollment enrollment = switch (location.ownership()) {
+            case DEVICE_OWNERSHIP_RELEASING -> DeviceDetails.Enrollment.RELEASING;
+            case DEVICE_OWNERSHIP_REMOVED -> DeviceDetails.Enrollment.REMOVED;
+            default -> DeviceDetails.Enrollment.ENROLLED;
+        };
+        String region = location.region();
+        RegionDeviceStatus status = fetchStatus(deviceId, region);
+        return RegionViews.describeDevice(
+                directory.getRecord(index),
+                region,
+                enrollment,
+                location.destinationRegion(),
+                status == null ? null : mergeFormerRegions(deviceId, region, status));
+    }
+
+    @Override
+    public List<String> listHomeDeviceIds(String homeId) {
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        return directory.findHomeDevices(List.of(homeId)).stream()
+                .filter(index -> !directory.getFinalRegion(index).isEmpty())
+                .mapToObj(directory::getDeviceId)
+                .toList();
+    }
+
+    @Override
+    public Stream<EnrolledDevice> streamDevices(int startIndex) {
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        return IntStream.range(startIndex, directory.getDeviceCount())
+                .mapToObj(
+                        index -> new EnrolledDevice(index, directory.getFinalRegion(index), directory.getRecord(index)))
+                .filter(device -> !device.region().isEmpty());
+    }
+
+    /** Lists the exemptions oldest first. */
+    @Override
+    public Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter) {
+        long afterNumber = page.getNumericCursor(0);
+        Stream<RestrictionRecord> records = ExemptionService.streamRecordsInForce(replica);
+        // Read after the records, so that none of them can be undelivered without being pending.
+        SetMultimap<String, String> pendingRegions =
+                replica.readState(state -> state.getOutbox().findPendingRestrictions());
+        return Page.collectPage(
+                records.filter(
+                        record -> record.getRestrictionNumber() > afterNumber && filter.test(record.getRestriction())),
+                page.limit(),
+                record -> Long.toString(record.getRestrictionNumber()),
+                record -> RegionViews.describeRestriction(
+                        record.getRestriction(),
+                        record,
+                        List.copyOf(pendingRegions.get(record.getRestriction().getRestrictionId()))));
+    }
+
+    /** Adds the commands of the regions that the device has left. Those that do not answer stay in {@code former_regions}. */
+    private RegionDeviceStatus mergeFormerRegions(String deviceId, String region, RegionDeviceStatus status) {
+        RegionDeviceStatus.Builder merged = status.toBuilder().clearCommands().clearFormerRegions();
+        List<DeviceCommand> commands = new ArrayList<>(status.getCommandsList());
+        Set<String> visitedRegions = new HashSet<>(Set.of(region));
+        Deque<String> queue = new ArrayDeque<>(status.getFormerRegionsList());
+        while (!queue.isEmpty()) {
+            String formerRegion = queue.remove();
+            if (!visitedRegions.add(formerRegion)) {
+                continue;
+            }
+            RegionDeviceStatus former = fetchStatus(deviceId, formerRegion);
+            if (former == null) {
+                merged.addFormerRegions(formerRegion);
+                continue;
+            }
+            commands.addAll(former.getCommandsList());
+            queue.addAll(former.getFormerRegionsList());
+            // A device that was offline during its move still holds the former region's curtailment.
+            if (former.hasCurtailment()
+                    && !status.hasCurtailment()
+                    && former.getLastHeardMillis() > status.getLastHeardMillis()) {
+                merged.setCurtailment(former.getCurtailment());
+            }
+        }
+        // A device's epochs increase across moves, and the sort keeps each region's own order.
+        commands.sort(Comparator.comparingLong(DeviceCommand::getEpoch));
+        return merged.addAllCommands(commands).build();
+    }
+
+    private @Nullable RegionDeviceStatus fetchStatus(String deviceId, String region) {
+        return links.callRegions(List.of(region), link -> link.fetchDeviceStatus(deviceId))
+                .byRegion()
+                .get(region);
+    }
+}

@@ -1,0 +1,125 @@
+package io.gridshed.center.service;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import io.gridshed.api.csv.CsvReader;
+import io.gridshed.api.csv.DateFormat;
+import io.gridshed.api.csv.Timestamps;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.registry.ExemptionColumns;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.region.proto.DeviceRecord;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a medical list: in each row a home, a device or both, and optionally a reason and an end. */
+final class ExemptionFileParser {
+    private static final int MAX_ROW_COUNT = 500_000;
+    private static final Pattern NO_END =
+            Pattern.compile("(?i)|never|none|n/a|permanent|indefinite|9999\\W.*|\\d+\\W\\d+\\W9999\\b.*");
+
+    private final CsvReader reader;
+    private final ExemptionColumns columns;
+    private final List<ZoneId> zones;
+    private final SpellingCheck deviceSpellings;
+    private final SpellingCheck homeSpellings;
+
+    record Row(long lineNumber, ExemptionRequest request) {}
+
+    private record TextRow(long lineNumber, String deviceId, String homeId, String reason, String end) {}
+
+    /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
+    ExemptionFileParser(CsvReader reader, List<ZoneId> zones) {
+        this.reader = reader;
+        this.zones = zones;
+        columns = ExemptionColumns.findColumns(reader);
+        reader.checkNoNearMiss("home_id", DeviceFileParser.HOME_SYNONYMS);
+        deviceSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
+        homeSpellings = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId);
+    }
+
+    /** @param dateFormat null to derive the order of day and month from the file's unambiguous dates */
+    List<Row> parseRows(DeviceDirectory directory, @Nullable DateFormat dateFormat) throws IOException {
+        List<TextRow> rows = new ArrayList<>();
+        while (reader.nextRow()) {
+            if (rows.size() == MAX_ROW_COUNT) {
+                throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
+            }
+            rows.add(readRow());
+        }
+        if (rows.isEmpty()) {
+            throw reader.createError("no home or device follows the header");
+        }
+        SpellingCheck.checkDirectory(directory, List.of(deviceSpellings, homeSpellings));
+        DateFormat format = dateFormat == null
+                ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)
+                : dateFormat;
+        Map<String, Optional<Instant>> endsByText = new HashMap<>();
+        return rows.stream()
+                .map(row -> createRow(
+                        row,
+                        endsByText
+                                .computeIfAbsent(row.end(), _ -> parseEnd(row, format))
+                                .orElse(null)))
+                .toList();
+    }
+
+    private TextRow readRow() {
+        String deviceId = DeviceFileParser.checkIdentifier(
+                columns.deviceId(), columns.deviceId().getOptionalText());
+        String homeId = DeviceFileParser.readName(columns.homeId());
+        if (deviceId.isEmpty() && homeId.isEmpty()) {
+            throw reader.createError("the row has neither a home_id nor a device_id; add one, or remove the row");
+        }
+        deviceSpellings.addId(deviceId);
+        homeSpellings.addId(homeId);
+        return new TextRow(
+                reader.getLineNumber(),
+                deviceId,
+                homeId,
+                columns.reason().getOptionalText(),
+                columns.until().getOptionalText());
+    }
+
+    private Optional<Instant> parseEnd(TextRow row, @Nullable DateFormat format) {
+        if (NO_END.matcher(row.end()).matches()) {
+            return Optional.empty();
+        }
+        try {
+            return zones.stream()
+                    .map(zone -> Timestamps.parseEnd(row.end(), zone, format))
+                    .max(Comparator.naturalOrder());
+        } catch (IllegalArgumentException e) {
+            throw reader.createError(
+                    row.lineNumber(),
+                    "until='%s' %s".formatted(InvalidInputException.truncateValue(row.end()), e.getMessage()));
+        }
+    }
+
+    private Row createRow(TextRow row, @Nullable Instant end) {
+        try {
+            return new Row(
+                    row.lineNumber(),
+                    new ExemptionRequest(
+                            ExemptionKind.EXEMPTION,
+                            row.deviceId().isEmpty() ? null : List.of(row.deviceId()),
+                            row.homeId().isEmpty() ? null : List.of(row.homeId()),
+                            Strings.emptyToNull(row.reason()),
+                            end,
+                            /* eventId= */ null));
+        } catch (InvalidInputException e) {
+            throw reader.createError(row.lineNumber(), String.valueOf(e.getMessage()));
+        }
+    }
+}

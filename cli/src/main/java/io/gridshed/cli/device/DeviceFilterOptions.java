@@ -1,0 +1,27 @@
+package io.gridshed.cli.device;
+
+import io.gridshed.api.operator.ApiRequest;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The devices that a list or an export covers, as a picocli mixin. */
+final class DeviceFilterOptions {
+    @Option(names = "--region", paramLabel = "NAME", description = "Only the devices of this region.")
+    private @Nullable String region;
+
+    @Option(names = "--substation", paramLabel = "NAME", description = "Only the devices of this substation.")
+    private @Nullable String substation;
+
+    @Option(names = "--feeder", paramLabel = "NAME", description = "Only the devices of this feeder.")
+    private @Nullable String feeder;
+
+    @Option(names = "--search", paramLabel = "TEXT", description = "Part of a device_id or home_id.")
+    private @Nullable String search;
+
+    ApiRequest addFilters(ApiRequest request) {
+        return request.withQuery("region", region)
+                .withQuery("substation", substation)
+                .withQuery("feeder", feeder)
+                .withQuery("search", search);
+    }
+}

@@ -1,0 +1,90 @@
+package io.gridshed.cli.device;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.ExemptionImportReport;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code gridshed exemption import}. */
+@Command(
+        name = "import",
+        description = "Load a medical list. It only adds exemptions, and a file with a defect changes nothing.")
+final class ExemptionImportCommand extends OperatorCommand {
+    private static final int MAX_LISTED_LINE_COUNT = 20;
+
+    @Parameters(paramLabel = "FILE", description = "Columns: home_id, device_id or both; optionally reason and until.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = "--date-format",
+            paramLabel = "FORMAT",
+            description = "MM/DD/YYYY or DD/MM/YYYY (default: the one that the file's dates permit).")
+    private @Nullable String dateFormat;
+
+    @Option(names = "--dry-run", description = "Check the file and count its changes, but change nothing.")
+    private boolean isDryRun;
+
+    @Override
+    protected int runCommand(OperatorClient client) throws IOException {
+        ExemptionImportReport report = sendFile(
+                client,
+                createRequest(file).withQuery("date_format", dateFormat).withQuery("dry_run", isDryRun),
+                getErr());
+        printResult(report, out -> printReport(report, out));
+        return ChangeCommand.getExitStatus(requireNonNull(report.outcome()));
+    }
+
+    static ApiRequest createRequest(Path file) {
+        return ApiRequest.createRequest("POST", "/v1/exemption-imports")
+                .withQuery("file_name", file.getFileName())
+                .withFile(Route.CSV, file);
+    }
+
+    static ExemptionImportReport sendFile(OperatorClient client, ApiRequest request, PrintWriter err) {
+        return client.sendUpload(request, ExemptionImportReport.class, progress -> {
+            err.println(requireNonNullElse(
+                    progress.detail(),
+                    "Committed " + progress.committedCount() + " of " + progress.newCount() + " exemptions"));
+            err.flush();
+        });
+    }
+
+    static void printReport(ExemptionImportReport report, PrintWriter out) {
+        TextTable.ofFields()
+                .addField("Outcome", report.outcome())
+                .addField("Detail", report.detail())
+                .addField("New exemptions", report.newCount())
+                .addField("Unchanged", report.unchangedCount())
+                .addField("Not enrolled yet", describeLines(report.unenrolledLines()))
+                .addField("SKIPPED as expired", describeLines(report.expiredLines()))
+                .addField("Ignored columns", report.ignoredColumns())
+                .addField("PENDING in", report.pendingRegions())
+                .printTable(out);
+    }
+
+    private static @Nullable String describeLines(List<Long> lines) {
+        return lines.isEmpty()
+                ? null
+                : "%d, on lines %s%s"
+                        .formatted(
+                                lines.size(),
+                                Joiner.on(", ").join(Iterables.limit(lines, MAX_LISTED_LINE_COUNT)),
+                                lines.size() > MAX_LISTED_LINE_COUNT ? " and more (--json lists all)" : "");
+    }
+}

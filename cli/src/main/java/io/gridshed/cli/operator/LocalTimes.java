@@ -1,0 +1,118 @@
+package io.gridshed.cli.operator;
+
+import com.google.common.base.Suppliers;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.console.Session;
+import io.gridshed.api.csv.Timestamps;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.Checks;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses and formats times in the time zone of the regions that a command concerns. The terminal's own zone and clock
+ * are never used.
+ */
+public final class LocalTimes {
+    private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)\\d{1,2}:\\d\\d(:\\d\\d)?( [ap]m)?");
+    private static final Pattern TIME_WITH_OFFSET = Pattern.compile("(?i).*:\\d\\d.*(Z|UTC|[+-][\\d:]+)");
+    private static final Pattern UTC_TIME = Pattern.compile("(?<==)\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:[\\d.]+Z");
+
+    private final Supplier<Session> session;
+    private final Collection<String> regions;
+
+    /** @param fetchSession called only once a time zone or the date is needed */
+    LocalTimes(Supplier<Session> fetchSession) {
+        this(Suppliers.memoize(fetchSession::get), List.of());
+    }
+
+    private LocalTimes(Supplier<Session> session, Collection<String> regions) {
+        this.session = session;
+        this.regions = regions;
+    }
+
+    /** Without {@code selectedRegions}, a command concerns all regions at the center, and else the site's own. */
+    public LocalTimes selectRegions(@Nullable Collection<String> selectedRegions) {
+        return selectedRegions == null ? this : new LocalTimes(session, selectedRegions);
+    }
+
+    /** Returns whether {@code text} is present and has no UTC offset. */
+    public static boolean isLocal(@Nullable String text) {
+        return text != null && !TIME_WITH_OFFSET.matcher(text).matches();
+    }
+
+    /** Parses the value of {@code option}: a date and time with or without a UTC offset, or a time of today. */
+    public @Nullable Instant parseTime(String option, @Nullable String text) {
+        return parseTime(option, text, null);
+    }
+
+    /** @param reference gives its local date to a time without one; null for the node's present time */
+    public @Nullable Instant parseTime(String option, @Nullable String text, @Nullable Instant reference) {
+        if (text == null) {
+            return null;
+        }
+        ZoneId zone = isLocal(text) ? getInputZone(option, text) : null;
+        String datePrefix = zone != null && TIME_OF_DAY.matcher(text).matches()
+                ? (reference == null ? session.get().time() : reference)
+                                .atZone(zone)
+                                .toLocalDate() + " "
+                : "";
+        try {
+            return Timestamps.parseTimestamp(datePrefix + text, zone);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("%s='%s' %s".formatted(option, text, e.getMessage()), e);
+        }
+    }
+
+    /** Returns the zone of the first region concerned. Output always states its UTC offset. */
+    public ZoneId getOutputZone() {
+        try {
+            return listZones().stream().findFirst().orElse(ZoneOffset.UTC);
+        } catch (ProblemException _) {
+            // A node that fails after it has answered the command must not hide that answer.
+            return ZoneOffset.UTC;
+        }
+    }
+
+    /** Rewrites the UTC times of {@code name=value} pairs in a node's {@code message}. */
+    public String localizeMessage(String message) {
+        return UTC_TIME.matcher(message)
+                .replaceAll(match -> formatTime(Instant.parse(match.group()).atZone(getOutputZone())));
+    }
+
+    static String formatTime(ZonedDateTime time) {
+        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    private ZoneId getInputZone(String option, String text) {
+        List<ZoneId> zones = listZones();
+        Checks.checkInput(!zones.isEmpty(), "Unknown regions: " + regions);
+        Checks.checkInput(
+                zones.size() == 1,
+                "%s='%s' is ambiguous, because the regions have the time zones %s; write it as in 2026-07-01T17:00-05:00"
+                        .formatted(option, text, zones));
+        return zones.getFirst();
+    }
+
+    private List<ZoneId> listZones() {
+        Session current = session.get();
+        boolean isCenter = current.site().equals(ClusterConfig.CENTER);
+        return current.regions().stream()
+                .filter(region -> regions.isEmpty()
+                        ? isCenter || region.region().equals(current.site())
+                        : regions.contains(region.region()))
+                .map(Session.Region::timeZone)
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,41 @@
+package io.gridshed.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.api.auth.TokenAuthority;
+import io.gridshed.api.console.Session;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LocalTimesTest {
+    private final LocalTimes times = new LocalTimes(() -> new Session(
+            TokenAuthority.INITIAL_ADMINISTRATOR,
+            List.of(),
+            "center-1",
+            "center",
+            Instant.parse("2026-07-02T00:10:00Z"),
+            List.of(),
+            List.of(
+                    new Session.Region("north", ZoneId.of("America/Chicago"), List.of()),
+                    new Session.Region("west", ZoneId.of("America/Denver"), List.of()))));
+
+    @Test
+    void takesATimeOfDayOnTheRegionsDate() {
+        assertThat(times.selectRegions(List.of("north")).parseTime("--start", "19:40"))
+                .isEqualTo("2026-07-02T00:40:00Z");
+        assertThat(times.selectRegions(List.of("west")).parseTime("--start", "7:40 pm"))
+                .isEqualTo("2026-07-02T01:40:00Z");
+    }
+
+    @Test
+    void requiresAnOffsetAcrossZonesAndClockChanges() {
+        assertThatThrownBy(() -> times.parseTime("--start", "19:40"))
+                .hasMessageContaining("[America/Chicago, America/Denver]");
+        assertThatThrownBy(() -> times.selectRegions(List.of("north")).parseTime("--end", "2026-11-01 01:30"))
+                .hasMessageContaining("occurs twice");
+        assertThat(times.parseTime("--start", "2026-11-01 01:30-06:00")).isEqualTo("2026-11-01T07:30:00Z");
+    }
+}

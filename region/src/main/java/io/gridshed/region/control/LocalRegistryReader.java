@@ -1,0 +1,102 @@
+package io.gridshed.region.control;
+
+import com.google.common.base.Strings;
+import io.gridshed.api.http.Page;
+import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.Exemption;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.api.registry.RegistryReader;
+import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Reads a region's own devices, and the restrictions that cover them. */
+final class LocalRegistryReader implements RegistryReader {
+    private final String region;
+    private final ControlLog control;
+    private final RegionStateMachine state;
+    private final DeviceRegistry registry;
+    private final StatusReader statusReader;
+
+    LocalRegistryReader(String region, ControlLog control, StatusReader statusReader) {
+        this.region = region;
+        this.control = control;
+        this.statusReader = statusReader;
+        state = control.getState();
+        registry = state.getRegistry();
+    }
+
+    @Override
+    public DeviceDetails getDevice(String deviceId) {
+        control.startReadBarrier().join();
+        return RegionViews.describeDevice(
+                region,
+                statusReader
+                        .findDeviceStatus(deviceId)
+                        .orElseThrow(() -> ProblemType.NOT_FOUND.createException(
+                                "region=%s has no device_id=%s".formatted(region, deviceId))));
+    }
+
+    @Override
+    public List<String> listHomeDeviceIds(String homeId) {
+        control.startReadBarrier().join();
+        return state.findHomeDevices(List.of(homeId)).stream()
+                .mapToObj(registry::getDeviceId)
+                .toList();
+    }
+
+    @Override
+    public Stream<EnrolledDevice> streamDevices(int startIndex) {
+        control.startReadBarrier().join();
+        return IntStream.range(startIndex, registry.getDeviceCount())
+                .filter(registry::isOwned)
+                .mapToObj(index -> new EnrolledDevice(index, region, registry.getDeviceRecord(index)));
+    }
+
+    /** The cursor is the last exemption identifier that was read. */
+    @Override
+    public Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter) {
+        control.startReadBarrier().join();
+        String afterId = Strings.nullToEmpty(page.cursor());
+        return Page.collectPage(
+                state.streamRestrictions()
+                        .dropWhile(restriction -> restriction.getRestrictionId().compareTo(afterId) <= 0)
+                        .flatMap(restriction -> findLocalPart(restriction).stream())
+                        .filter(filter),
+                page.limit(),
+                Restriction::getRestrictionId,
+                restriction -> RegionViews.describeRestriction(restriction, null, List.of()));
+    }
+
+    /** Every region stores every exempt home, since it may get a device of that home. Only its own are listed. */
+    private Optional<Restriction> findLocalPart(Restriction restriction) {
+        RoaringBitmap devices =
+                state.findRestrictedDevices(restriction.getRestrictionId()).orElseGet(RoaringBitmap::new);
+        if (devices.isEmpty()) {
+            return Optional.empty();
+        }
+        Set<String> namedHomeIds = Set.copyOf(restriction.getHomeIdsList());
+        Set<String> localHomeIds = new LinkedHashSet<>();
+        Restriction.Builder part = restriction.toBuilder().clearHomeIds();
+        for (int deviceIndex : devices) {
+            String homeId = registry.getHomeId(deviceIndex);
+            if (namedHomeIds.contains(homeId)) {
+                localHomeIds.add(homeId);
+            } else {
+                part.addDeviceIds(registry.getDeviceId(deviceIndex));
+            }
+        }
+        return Optional.of(part.addAllHomeIds(localHomeIds).build());
+    }
+}

@@ -1,0 +1,138 @@
+package io.gridshed.region.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Comparators;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.DeviceDetails.Curtailment;
+import io.gridshed.api.operator.DeviceDetails.Phase;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.EventSpec;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DeviceStatusReaderTest {
+    private static final Instant START = Instant.parse("2027-07-01T17:00:00Z");
+    private static final Instant END = START.plus(Duration.ofHours(1));
+    private static final Duration WINDOW = Duration.ofMinutes(5);
+
+    private Instant now = START.minusSeconds(60);
+    private final FakeControlPlane control = new FakeControlPlane() {
+        @Override
+        public long getRegionTimeMillis() {
+            return now.toEpochMilli();
+        }
+    };
+    private final DeviceObservations observations = new DeviceObservations();
+    private final DeviceStatusReader reader = new DeviceStatusReader(control.getState(), observations);
+    private final EventSpec spec = ControlMessages.createSpec("peak", START.toEpochMilli()).toBuilder()
+            .setRestoreWindowMillis(WINDOW.toMillis())
+            .build();
+
+    @BeforeEach
+    void assignDevice() {
+        control.applyEntry(control.createEntry().setInitializeCellId("cell"));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEpochChange("cell")));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEnrollment(2, 1)));
+        control.applyEntry(control.createEntry().setEventSpec(spec));
+        control.applyEntry(control.createEntry()
+                .setRound(ControlMessages.createFirstRound("peak", 0).toBuilder()
+                        .setNotBeforeMillis(START.toEpochMilli())));
+    }
+
+    @Test
+    void reportsTheStartOfAScheduledCommand() {
+        assertThat(getCurtailment().phase()).isEqualTo(Phase.SCHEDULED);
+        assertThat(getLiveState().commands().getFirst().time()).isEqualTo(now);
+        assertThat(getLiveState().commands().getFirst().start()).isEqualTo(START);
+    }
+
+    @Test
+    void keepsTheDevicesOwnEndThroughRenewalsAndTheRestoreWindow() {
+        advanceTo(START);
+        Curtailment curtailment = getCurtailment();
+        assertThat(curtailment.phase()).isEqualTo(Phase.ACTIVE);
+        assertThat(curtailment.eventId()).isEqualTo("peak");
+        assertThat(curtailment.action()).isEqualTo("move the setpoint by 2.0 degrees Celsius");
+        assertThat(curtailment.until()).isStrictlyBetween(END, END.plus(WINDOW));
+
+        advanceTo(END.minusMillis(1));
+        assertThat(getCurtailment()).isEqualTo(curtailment);
+        advanceTo(curtailment.until().minusMillis(1));
+        assertThat(getCurtailment().phase()).isEqualTo(Phase.RESTORE_WINDOW);
+        assertThat(getLiveState().expiresAt()).isEqualTo(curtailment.until());
+        advanceTo(curtailment.until());
+        assertThat(getLiveState().isCurtailment()).isTrue();
+        assertThat(getLiveState().curtailment()).isNull();
+    }
+
+    @Test
+    void reportsACurtailmentUntilTheDevicesTimeInACancelRamp() {
+        startAndCancel(WINDOW);
+
+        assertThat(getLiveState().isCurtailment()).isFalse();
+        assertThat(getCurtailment().phase()).isEqualTo(Phase.CANCEL_RAMP);
+        assertThat(getCurtailment().until()).isStrictlyBetween(now, now.plus(WINDOW));
+        Instant until = getCurtailment().until();
+        confirmState(true);
+        advanceTo(until);
+        assertThat(getLiveState().curtailment()).isNull();
+    }
+
+    @Test
+    void reportsAnUnconfirmedReleaseUntilTheLongestLeaseHasExpired() {
+        startAndCancel(Duration.ZERO);
+
+        assertThat(getCurtailment().phase()).isEqualTo(Phase.RELEASE_UNCONFIRMED);
+        advanceTo(now.plus(Duration.ofMinutes(15)));
+        assertThat(getLiveState().curtailment()).isNull();
+    }
+
+    @Test
+    void reportsNormalOperationOnceTheReleaseIsConfirmed() {
+        startAndCancel(Duration.ZERO);
+        confirmState(false);
+
+        assertThat(getLiveState().curtailment()).isNull();
+    }
+
+    private void startAndCancel(Duration ramp) {
+        advanceTo(START.plusSeconds(60));
+        confirmState(true);
+        control.applyEntry(control.createEntry()
+                .setEventSpec(
+                        spec.toBuilder().setRevision(2).setIsCancelled(true).setCancelRampMillis(ramp.toMillis())));
+    }
+
+    private void confirmState(boolean isCurtailed) {
+        long index = control.getState().getShadows().getIndex(0);
+        observations.recordContact(0, now.toEpochMilli());
+        observations.recordConfirmation(0, index);
+        observations.recordMeasurement(
+                0, PowerMeasurement.packMeasurement(now.toEpochMilli(), 100, isCurtailed), index);
+    }
+
+    private void advanceTo(Instant time) {
+        while (now.isBefore(time)) {
+            now = Comparators.min(now.plusSeconds(10), time);
+            control.applyEntry(control.createEntry().setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        }
+    }
+
+    private Curtailment getCurtailment() {
+        return requireNonNull(getLiveState().curtailment());
+    }
+
+    private DeviceDetails.Live getLiveState() {
+        return requireNonNull(RegionViews.describeDevice(
+                        "north",
+                        reader.findDeviceStatus("d0", now.toEpochMilli()).orElseThrow())
+                .live());
+    }
+}
