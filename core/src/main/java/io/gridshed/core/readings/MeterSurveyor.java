@@ -53,9 +53,13 @@ public final class MeterSurveyor {
         this.intervalSeconds = intervalSeconds;
     }
 
-    /** Judges the readings of the {@link #WINDOW} before {@code nowMillis} by the ranges that are enrolled now. */
+    /**
+     * Judges the readings of the {@link #WINDOW} before {@code nowMillis} by the ranges that are enrolled now.
+     *
+     * @param pageListener called after every few hundred devices
+     */
     public static MeterSurvey surveyMeters(
-            DeviceRegistry registry, ReadingSource source, long readingsIndex, long nowMillis) {
+            DeviceRegistry registry, ReadingSource source, long readingsIndex, long nowMillis, Runnable pageListener) {
         var grid = new ReadingGrid(source.getIntervalSeconds());
         long startMillis = grid.getStartMillis(grid.getInterval(nowMillis - WINDOW.toMillis()));
         long endMillis = grid.getStartMillis(grid.getInterval(nowMillis));
@@ -68,6 +72,7 @@ public final class MeterSurveyor {
                     surveyor.judgeDevice(deviceIndex, surveyor.summarizeReadings(block, deviceIndex));
                 }
             }
+            pageListener.run();
         }
         return surveyor.finishSurvey();
     }

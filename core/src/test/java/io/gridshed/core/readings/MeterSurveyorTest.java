@@ -99,7 +99,7 @@ class MeterSurveyorTest implements ReadingSource {
     }
 
     private MeterSurvey surveyMeters() {
-        return MeterSurveyor.surveyMeters(new DeviceTableView(() -> table), this, 1, 1_800_000_000_000L);
+        return MeterSurveyor.surveyMeters(new DeviceTableView(() -> table), this, 1, 1_800_000_000_000L, () -> {});
     }
 
     private void addFaultyDevices(int historyHours) {

@@ -19,6 +19,8 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Surveys the region's meters in the background on every voter, so that a round only tests a bit and a new leader has
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
     static final Duration POLL_PERIOD = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(MeterMonitor.class);
 
     /** The pause after a survey, as a multiple of its duration. Surveys thus take 0.5% of one core. */
     private static final int PAUSE_FACTOR = 200;
@@ -71,13 +75,20 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
         boolean isDue = survey == null || startNanos - surveyEndNanos >= getPauseNanos(historyIndex);
         polledIndex = readingsIndex;
         if (isDue) {
-            MeterSurvey result =
-                    MeterSurveyor.surveyMeters(control.getState().getRegistry(), readings, readingsIndex, nowMillis);
+            // A virtual thread is not preempted, and a large survey takes seconds.
+            MeterSurvey result = MeterSurveyor.surveyMeters(
+                    control.getState().getRegistry(), readings, readingsIndex, nowMillis, Thread::yield);
             observations.setDisqualifiedDevices(result.copyDisqualifiedDevices());
-            survey = result;
             surveyedIndex = readingsIndex;
             surveyEndNanos = timeSource.getMonotonicNanos();
             surveyDurationNanos = surveyEndNanos - startNanos;
+            if (result.countDisqualifiedDevices() != countDisqualifiedDevices()) {
+                LOG.info(
+                        "Surveyed the meters: disqualified_count={} duration_ms={}",
+                        result.countDisqualifiedDevices(),
+                        Duration.ofNanos(surveyDurationNanos).toMillis());
+            }
+            survey = result;
         }
     }
 

@@ -12,10 +12,10 @@ import java.time.Duration;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Builds the messages that the center and the round scheduler would send. */
-final class ControlMessages {
+public final class ControlMessages {
     private ControlMessages() {}
 
-    static RegistryChange createEpochChange(String cellId) {
+    public static RegistryChange createEpochChange(String cellId) {
         return RegistryChange.newBuilder()
                 .setCenterSequence(1)
                 .setSetEpoch(SetEpoch.newBuilder().setCellId(cellId).setEpoch(1))
@@ -23,7 +23,7 @@ final class ControlMessages {
     }
 
     /** Enrolls {@code d0} to {@code d<deviceCount - 1>}. Device {@code d7} is in home {@code h7}. */
-    static RegistryChange createEnrollment(long centerSequence, int deviceCount) {
+    public static RegistryChange createEnrollment(long centerSequence, int deviceCount) {
         EnrollDevices.Builder enrollment = EnrollDevices.newBuilder();
         for (int number = 0; number < deviceCount; number++) {
             enrollment.addDevices(DeviceRecord.newBuilder()

@@ -205,6 +205,20 @@ class SessionTest {
         assertThat(cell.sumCounter(GatewayCounter.MESSAGES_INVALID)).isPositive();
     }
 
+    @Test
+    void recordsAContactButNoMeasurementForUnknownPower() {
+        cell.devices.forEach(device -> device.hasMeter = false);
+        cell.runFor(5000);
+        DeviceObservations observations = cell.nodes.getFirst().observations;
+        long measurement = observations.getMeasurement(3);
+        long heardMillis = observations.getLastHeardMillis(3);
+
+        cell.runFor(120_000);
+
+        assertThat(observations.getLastHeardMillis(3)).isGreaterThan(heardMillis);
+        assertThat(observations.getMeasurement(3)).isEqualTo(measurement);
+    }
+
     private static Confirmation createConfirmation(int optOutCounter) {
         return new Confirmation(
                 new DeviceStatus(SequenceNumber.ZERO, false, optOutCounter > 0, optOutCounter, 0, 0, 0));

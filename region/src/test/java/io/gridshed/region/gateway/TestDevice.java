@@ -23,6 +23,8 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     static final int CURTAILED_WATTS = 500;
     static final int INTERVAL_SECONDS = 300;
 
+    boolean hasMeter = true;
+
     final int deviceIndex;
     final DeviceCredentials credentials;
     final List<Long> acknowledgedIntervalStarts = new ArrayList<>();
@@ -79,6 +81,11 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     @Override
     public long readEnergyJoules(long timeMillis) {
         return timeMillis * NORMAL_WATTS / 1000;
+    }
+
+    @Override
+    public boolean hasMeter() {
+        return hasMeter;
     }
 
     @Override

@@ -159,7 +159,7 @@ final class FaultyMeterStudy {
     }
 
     private BitSet findDisqualifiedDevices(List<MeteredDevice> devices) {
-        return MeterSurveyor.surveyMeters(registry, new History(devices), 1, START.toEpochMilli())
+        return MeterSurveyor.surveyMeters(registry, new History(devices), 1, START.toEpochMilli(), () -> {})
                 .copyDisqualifiedDevices();
     }
 

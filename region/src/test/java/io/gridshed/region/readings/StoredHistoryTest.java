@@ -1,0 +1,135 @@
+package io.gridshed.region.readings;
+
+import static io.gridshed.region.readings.TestBatches.GRID;
+import static io.gridshed.region.readings.TestBatches.createBatch;
+import static io.gridshed.region.readings.TestBatches.createChunk;
+import static io.gridshed.region.readings.TestBatches.toMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.api.readings.proto.ReadingFileReply;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.proto.CorrectionRecord;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.region.control.ControlMessages;
+import io.gridshed.region.control.FakeControlPlane;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.InMemoryLog;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When meters are surveyed, and how late readings can be corrected. */
+class StoredHistoryTest {
+    private static final int NOW_INTERVAL = 288;
+    private static final int PINNED_INTERVAL = -200 * 288;
+
+    private final FakeControlPlane control = new FakeControlPlane() {
+        @Override
+        public long getRegionTimeMillis() {
+            return toMillis(NOW_INTERVAL);
+        }
+    };
+
+    /** Advances by a second at each call, so a survey takes one second and so does each poll. */
+    private final TimeSource timeSource = new TimeSource() {
+        private long nanos;
+
+        @Override
+        public long getEpochMillis() {
+            return toMillis(NOW_INTERVAL);
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            nanos += 1_000_000_000;
+            return nanos;
+        }
+    };
+
+    private final ReadingValidator validator = new ReadingValidator(
+            GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(0, 2400), control::getRegionTimeMillis);
+    private SegmentStore store;
+    private ReadingsStateMachine readings;
+    private InMemoryLog log;
+    private LogReadingSink sink;
+
+    @BeforeEach
+    void startLog(@TempDir Path directory) throws IOException {
+        control.applyEntry(control.createEntry().setInitializeCellId("cell"));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEpochChange("cell")));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEnrollment(2, 1)));
+        store = new SegmentStore(directory.resolve("store"), GRID, 1 << 20, Throwable::printStackTrace);
+        readings = new ReadingsStateMachine(
+                GRID, store, new LastEntryStateMachine(), (start, _) -> start == toMillis(PINNED_INTERVAL));
+        log = new InMemoryLog(readings);
+        sink = new LogReadingSink(log::appendEntry, validator, timeSource, new SimpleMeterRegistry());
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void surveysMetersOnceHistoryHasStoppedArriving() {
+        var observations = new DeviceObservations();
+        var monitor = new MeterMonitor(control, readings, observations, timeSource);
+        monitor.surveyMetersIfDue(0);
+
+        for (int interval = 0; interval < 240; interval += 5) {
+            sink.submitWithoutDelay(createBatch(0, createChunk(interval, 1992, 1992, 1992, 1992, 1992)))
+                    .join();
+            monitor.surveyMetersIfDue(log.readBarrier().join());
+        }
+        assertThat(observations.isDisqualified(0)).isFalse();
+        monitor.surveyMetersIfDue(log.readBarrier().join());
+
+        assertThat(observations.isDisqualified(0)).isTrue();
+    }
+
+    @Test
+    void correctsBeyondRetentionOnlyWhatAResultKeeps() {
+        assertThat(correctReading(PINNED_INTERVAL - 1).exceptionNow())
+                .hasMessageContaining("older than retention_days");
+        assertThat(correctReading(PINNED_INTERVAL).join().getCountedCount()).isOne();
+
+        var query = new ReadingQuery(
+                log.readBarrier().join(), 0, 1, toMillis(PINNED_INTERVAL), toMillis(PINNED_INTERVAL + 1));
+        assertThat(readings.readBlock(query).getEnergyWattHours(0, 0)).isEqualTo(77);
+    }
+
+    private CompletableFuture<ReadingFileReply> correctReading(int interval) {
+        var request = ReadingFileBatch.newBuilder()
+                .setCorrection(CorrectionRecord.newBuilder().setRequestId("r" + interval));
+        request.addRunsBuilder()
+                .setDeviceId("d0")
+                .setChunk(ByteString.copyFrom(createChunk(interval, 77).getEncoded()));
+        var reply = new CompletableFuture<ReadingFileReply>();
+        new ReadingFileService(control, validator, sink, log, readings)
+                .storeReadings(request.build(), new StreamObserver<>() {
+                    @Override
+                    public void onNext(ReadingFileReply value) {
+                        reply.complete(value);
+                    }
+
+                    @Override
+                    public void onError(Throwable error) {
+                        reply.completeExceptionally(error);
+                    }
+
+                    @Override
+                    public void onCompleted() {}
+                });
+        return reply;
+    }
+}
