@@ -203,9 +203,8 @@ public final class Outbox {
             case ENROLLED_DEVICES ->
                 Bitmaps.decodeBitmap(item.getEnrolledDevices()).getCardinality()
                         + item.getCommittedRecords().size() / TYPICAL_DEVICE_BYTES;
-            case REDIRECTED_DEVICES ->
-                Bitmaps.decodeBitmap(item.getRedirectedDevices()).getCardinality();
-            case ADOPTION -> item.getAdoption().getRecordsCount();
+            // A cell takes these only alone.
+            case REDIRECTED_DEVICES, ADOPTION -> MAX_DEVICE_COUNT;
             case CHANGE, CONTENT_NOT_SET ->
                 Math.max(
                         item.getChange().getReleaseDevices().getDeviceIdsCount(),

@@ -27,8 +27,12 @@ final class EventStore {
     private final DeviceTable devices;
     private final ShadowStore shadows;
     private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
+    private final Map<Release, RoaringBitmap> stagedReleases = new LinkedHashMap<>();
     private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
     private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
+
+    /** The changes of a batch that release devices for one cause share one record in the history. */
+    private record Release(String eventId, AssignmentCause cause, EntryContext context) {}
 
     EventStore(DeviceTable devices, ShadowStore shadows) {
         this.devices = devices;
@@ -76,6 +80,12 @@ final class EventStore {
 
     /** Returns the events that were staged. */
     ImmutableList<RegionEvent> publishEvents() {
+        stagedReleases.forEach((release, released) -> {
+            TrackedEvent tracked = stagedEvents.getOrDefault(
+                    release.eventId(), findEvent(release.eventId()).orElseThrow());
+            stagedEvents.put(release.eventId(), recordRelease(tracked, released, release.cause(), release.context()));
+        });
+        stagedReleases.clear();
         if (stagedEvents.isEmpty()) {
             return ImmutableList.of();
         }
@@ -97,9 +107,23 @@ final class EventStore {
         var released = new RoaringBitmap();
         for (TrackedEvent tracked : getUnfinishedEvents()) {
             if (RoaringBitmap.intersects(candidates, tracked.event().assignedDevices())) {
-                released.or(RoaringBitmap.and(candidates, tracked.event().assignedDevices()));
-                putEvent(releaseDevices(tracked, candidates, cause, context));
+                released.or(stageRelease(tracked.event(), candidates, cause, context));
             }
+        }
+        return released;
+    }
+
+    /** Releases and returns those of {@code candidates} that {@code event} still holds. An entry may call this repeatedly. */
+    RoaringBitmap stageRelease(
+            RegionEvent event, RoaringBitmap candidates, AssignmentCause cause, EntryContext context) {
+        RoaringBitmap released = RoaringBitmap.bitmapOf(RoaringBitmap.and(candidates, event.assignedDevices()).stream()
+                .filter(deviceIndex -> shadows.getShadow(deviceIndex).getIndex() < context.logIndex())
+                .toArray());
+        if (!released.isEmpty()) {
+            commandRelease(event, released, context);
+            stagedReleases
+                    .computeIfAbsent(new Release(event.getEventId(), cause, context), _ -> new RoaringBitmap())
+                    .or(released);
         }
         return released;
     }

@@ -127,7 +127,14 @@ public final class RegionInputs {
             }
             case BATCH ->
                 change.getBatch().getChangesList().forEach(part -> {
-                    checkArgument(!part.hasBatch(), "center_sequence=%s is a nested batch", part.getCenterSequence());
+                    // These could give a device a second state under the entry's one sequence number.
+                    checkArgument(
+                            !part.hasBatch()
+                                    && !part.hasSetEpoch()
+                                    && !part.hasAdoptDevices()
+                                    && !part.hasRedirectDevices(),
+                            "A batch cannot hold change=%s",
+                            part.getChangeCase());
                     checkRegistryChange(part);
                 });
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());

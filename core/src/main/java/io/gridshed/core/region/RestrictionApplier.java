@@ -70,8 +70,7 @@ final class RestrictionApplier {
         } else {
             data.events.listWithReplacementIds(restriction.getEventId()).stream()
                     .flatMap(eventId -> data.events.findEvent(eventId).stream())
-                    .forEach(tracked ->
-                            data.events.putEvent(data.events.releaseDevices(tracked, devices, cause, context)));
+                    .forEach(tracked -> data.events.stageRelease(tracked.event(), devices, cause, context));
         }
     }
 }

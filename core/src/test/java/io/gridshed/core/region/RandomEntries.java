@@ -19,6 +19,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -55,7 +56,8 @@ final class RandomEntries {
             case 2, 3 ->
                 entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(random.nextInt(30) == 0));
             case 4 -> entry.setLocalOptOuts(drawOptOuts());
-            case 5, 6 -> entry.setRegistryChange(drawRegistryChange());
+            case 5 -> entry.setRegistryChange(drawRegistryChange());
+            case 6 -> entry.setRegistryChange(random.nextBoolean() ? drawRegistryChange() : drawBatch());
             case 7 -> entry.setLocalAction(drawLocalAction());
             default -> entry.setRound(drawRound());
         }
@@ -137,6 +139,16 @@ final class RandomEntries {
                 change.setEnrollDevices(
                         EnrollDevices.newBuilder().addDevices(drawDevice()).addDevices(drawDevice()));
         };
+    }
+
+    private RegistryChange.Builder drawBatch() {
+        RegistryBatch.Builder batch = RegistryBatch.newBuilder();
+        for (int count = 0; count < 4; count++) {
+            batch.addChanges(drawRegistryChange());
+        }
+        return RegistryChange.newBuilder()
+                .setCenterSequence(region.centerSequence)
+                .setBatch(batch);
     }
 
     private LocalAction.Builder drawLocalAction() {

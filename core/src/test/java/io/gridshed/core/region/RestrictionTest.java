@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.RestrictionKind;
@@ -144,5 +145,22 @@ class RestrictionTest {
 
     private RoaringBitmap findEligibleDevices(String eventId) {
         return region.state.findEligibleDevices(createSpec(eventId, 1).build(), region.nowMillis);
+    }
+
+    @Test
+    void recordsTheReleasesOfABatchAsOneChange() {
+        RegionFixture cell = RegionFixture.createRegion(1, 3);
+        cell.startEvent("E1", 0, 1, 2);
+        RegistryBatch.Builder batch = RegistryBatch.newBuilder();
+        for (String deviceId : List.of("d0", "d1", "d0")) {
+            batch.addChangesBuilder()
+                    .setCenterSequence(++cell.centerSequence)
+                    .setAddRestriction(RegionFixture.createExemption("x" + cell.centerSequence, deviceId));
+        }
+
+        cell.applyChange(change -> change.setBatch(batch));
+
+        assertThat(cell.getCurtailedDevices()).containsExactly(2);
+        assertThat(cell.getEvent("E1").changes().getLast().releasedDevices()).containsExactly(0, 1);
     }
 }
