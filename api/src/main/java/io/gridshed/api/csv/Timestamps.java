@@ -74,7 +74,8 @@ public final class Timestamps {
             return List.of(local.toInstant(offset));
         }
         if (zone == null) {
-            throw new IllegalArgumentException("has no UTC offset; add one, as in 2026-07-01T17:00:00Z");
+            throw new IllegalArgumentException(
+                    "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone");
         }
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
         if (offsets.isEmpty()) {
