@@ -74,6 +74,19 @@ class ResultMethodTest {
     }
 
     @Test
+void publishesTheRegularFirstVersionSoonAfterAnEarlyRequest() {
+cluster.runEvent(List.of());
+north.advanceTime(ResultCluster.PROVISIONAL_DELAY.minusMinutes(1));
+cluster.client.requestVersion("E1");
+
+north.addReadings(ResultCluster.createReadings());
+north.advanceTime(Duration.ofMinutes(1));
+waitForVersionCount("E1", 2);
+
+assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
+}
+
+@Test
     void labelsTheShedOfDevicesWithoutAMeterAsEstimated() {
         north.metering = MeteringKind.RUNTIME;
         north.enrollDevices("home");
