@@ -4,7 +4,6 @@ import static io.gridshed.api.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
@@ -96,10 +95,7 @@ final class AuditCommand implements Callable<Integer> {
         ProofDocument proof;
         EventManifest manifest;
         try {
-            proof = Mappers.JSON
-                    .readerFor(ProofDocument.class)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(path.toFile());
+            proof = RequiredFields.JSON.readValue(path.toFile(), ProofDocument.class);
             manifest = proof.auditProof(path, publicKeys, expectedHash);
         } catch (JsonProcessingException e) {
             throw new AuditFinding(path, "not the output of 'results proof --json': " + Mappers.describeError(e));

@@ -1,7 +1,5 @@
 package io.gridshed.cli.results;
 
-import static java.util.Objects.requireNonNull;
-
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.ResultStage;
 import java.time.Instant;
@@ -27,13 +25,6 @@ record Statement(
     static final int FORMAT_VERSION = 2;
     static final String FILE_NAME = "statement.json";
 
-    Statement {
-        requireNonNull(firstPeriodStart, "first_period_start is missing");
-        requireNonNull(periodStart, "period_start is missing");
-        requireNonNull(periodEnd, "period_end is missing");
-        requireNonNull(events, "events is missing");
-    }
-
     /**
      * @param inPeriod whether the event counts toward {@code shedWh}, rather than {@code adjustmentWh}
      * @param previousVersion the version in the previous statement, or 0
@@ -49,10 +40,5 @@ record Statement(
             ResultStage stage,
             List<String> missingRegions,
             long differenceWh,
-            @Nullable Coverage coverage) {
-        SettledEvent {
-            requireNonNull(eventId, "event_id is missing");
-            requireNonNull(hash, "hash is missing");
-        }
-    }
+            @Nullable Coverage coverage) {}
 }

@@ -246,7 +246,7 @@ final class StatementCommand extends OperatorCommand {
         checkInput(Files.isRegularFile(file), "--previous: " + file + " does not exist");
         Statement statement;
         try {
-            statement = Mappers.JSON.readValue(file.toFile(), Statement.class);
+            statement = RequiredFields.JSON.readValue(file.toFile(), Statement.class);
         } catch (JsonProcessingException e) {
             throw new InvalidInputException(file + ": " + Mappers.describeError(e), e);
         }

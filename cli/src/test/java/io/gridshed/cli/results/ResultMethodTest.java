@@ -13,6 +13,7 @@ import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.protocol.message.MeteringKind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,19 +75,30 @@ class ResultMethodTest {
     }
 
     @Test
-void publishesTheRegularFirstVersionSoonAfterAnEarlyRequest() {
-cluster.runEvent(List.of());
-north.advanceTime(ResultCluster.PROVISIONAL_DELAY.minusMinutes(1));
-cluster.client.requestVersion("E1");
+    void publishesTheRegularFirstVersionSoonAfterAnEarlyRequest() {
+        cluster.runEvent(List.of());
+        north.advanceTime(ResultCluster.PROVISIONAL_DELAY.minusMinutes(1));
+        cluster.client.requestVersion("E1");
 
-north.addReadings(ResultCluster.createReadings());
-north.advanceTime(Duration.ofMinutes(1));
-waitForVersionCount("E1", 2);
+        north.addReadings(ResultCluster.createReadings());
+        north.advanceTime(Duration.ofMinutes(1));
+        waitForVersionCount("E1", 2);
 
-assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
-}
+        assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
+    }
 
-@Test
+    @Test
+    void keepsTheVersionOfAnEventWithoutDevicesWhenItsWindowEnds() {
+        north.startEvent("E1", Duration.ofMinutes(30), 0, List.of());
+        north.advanceTime(Duration.ofMinutes(31));
+        ResultVersion early = cluster.client.requestVersion("E1");
+
+        north.advanceTime(Duration.ofHours(1));
+
+        assertThat(cluster.client.requestVersion("E1")).isEqualTo(early);
+    }
+
+    @Test
     void labelsTheShedOfDevicesWithoutAMeterAsEstimated() {
         north.metering = MeteringKind.RUNTIME;
         north.enrollDevices("home");
@@ -121,7 +133,7 @@ assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
     }
 
     @Test
-    void restatesMethodVersion1TogetherWithTheEventsThatShareItsDevices() {
+    void restatesMethodVersion1TogetherWithTheEventsThatShareItsDevices() throws IOException {
         north.startEvent("E1", Duration.ofHours(2), 0, TREATED);
         north.advanceTime(Duration.ofMinutes(90));
         north.startEvent("E2", Duration.ofMinutes(30), 1, TREATED);
@@ -131,7 +143,12 @@ assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
         MethodVersion1Results.publishVersion(cluster, north, "E2");
         waitForVersionCount("E1", 1);
         waitForVersionCount("E2", 1);
-        assertThat(runCommand("proof", "E1", "north" + TREATED.getFirst())).doesNotContain("ramp_in_shed_wh");
+        String proof = runCommand("proof", "E1", "north" + TREATED.getFirst(), "--json");
+        Path proofFile = directory.resolve("proof.json");
+        assertThat(runAudit("E1", Files.writeString(proofFile, proof)).out()).contains("PASSED");
+        assertThat(runAudit("E1", Files.writeString(proofFile, proof.replace("\"feeder\" : \"\",", "")))
+                        .out())
+                .contains("FAILED", "participant.feeder");
 
         ResultVersion restated = cluster.client.requestVersion("E1");
 
@@ -165,15 +182,18 @@ assertThat(runCommand("show", "E1")).contains("Shed 8.000 kWh");
     private String exportAndAudit(String eventId) {
         Path export = directory.resolve("export");
         runCommand("export", eventId, "--output", export);
+        return runAudit(eventId, export).getSuccessfulOutput();
+    }
+
+    private CommandOutput runAudit(String eventId, Path path) {
         return CommandOutput.runCommand(
-                        "results",
-                        "audit",
-                        export,
-                        "--public-key",
-                        directory.resolve("cluster/secrets/results-public.pem"),
-                        "--newest-hash",
-                        cluster.client.listVersions(eventId).getLast().event().hash())
-                .getSuccessfulOutput();
+                "results",
+                "audit",
+                path,
+                "--public-key",
+                directory.resolve("cluster/secrets/results-public.pem"),
+                "--newest-hash",
+                cluster.client.listVersions(eventId).getLast().event().hash());
     }
 
     private String runCommand(Object... arguments) {

@@ -79,7 +79,9 @@ public final class EventParticipants {
         return new EventFacts(
                 rampInCount,
                 Math.toIntExact((window.rampOutEndMillis() - window.endMillis()) / intervalMillis),
-                Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
+                event.selectedDevices().isEmpty()
+                        ? 0
+                        : Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
                 firstIntervals,
                 usedHoldoutCounts);
     }

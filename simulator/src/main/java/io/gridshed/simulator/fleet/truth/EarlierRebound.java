@@ -44,6 +44,16 @@ final class EarlierRebound {
         copies.add(new Copy(eventId, copy));
     }
 
+    /** Returns the present rebound of the events that had finished when {@code ledger} was opened. */
+    double getWatts(ShedLedger ledger) {
+        for (Copy copy : copies.reversed()) {
+            if (ledger.followsEvent(copy.eventId)) {
+                return copy.appliance.getPowerWatts() - copy.appliance.getBaselinePowerWatts();
+            }
+        }
+        return 0;
+    }
+
     /** Records in {@code ledger} what each earlier event would have added to the rebound of those before it. */
     void advanceCopies(long fromMillis, long toMillis, ShedLedger ledger) {
         double recordedWattHours = 0;

@@ -80,7 +80,8 @@ public final class MeteredAppliance {
     }
 
     private double getShedWatts() {
-        return appliance.getBaselinePowerWatts() - appliance.getPowerWatts();
+        double reboundWatts = earlierRebound == null || ledger == null ? 0 : earlierRebound.getWatts(ledger);
+        return appliance.getBaselinePowerWatts() + reboundWatts - appliance.getPowerWatts();
     }
 
     private void creditPower(ShedLedger target, double shedWatts) {

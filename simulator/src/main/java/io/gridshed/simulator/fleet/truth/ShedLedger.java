@@ -6,9 +6,11 @@ import io.gridshed.simulator.history.TruthRecord;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** The true shed of one event's devices in one region and one event loop. Not thread-safe. */
 public final class ShedLedger {
+    private final Set<String> finishedEventIds;
     private final String eventId;
     private final String region;
     private final long startSeconds;
@@ -18,8 +20,12 @@ public final class ShedLedger {
     private int curtailedCount;
     private double shedWatts;
 
-    /** @param startMillis no energy is added before this time */
-    public ShedLedger(String eventId, String region, long startMillis) {
+    /**
+     * @param startMillis no energy is added before this time
+     * @param finishedEventIds the events whose rebound is part of the live shed. A report decides this from the requests.
+     */
+    ShedLedger(String eventId, String region, long startMillis, Set<String> finishedEventIds) {
+        this.finishedEventIds = finishedEventIds;
         this.eventId = eventId;
         this.region = region;
         startSeconds = Math.floorDiv(startMillis, 1000);
@@ -27,6 +33,10 @@ public final class ShedLedger {
 
     public String getEventId() {
         return eventId;
+    }
+
+    boolean followsEvent(String earlierEventId) {
+        return finishedEventIds.contains(earlierEventId);
     }
 
     /** Spreads {@code wattHours} evenly over the time from {@code fromMillis} to the later {@code toMillis}. */
