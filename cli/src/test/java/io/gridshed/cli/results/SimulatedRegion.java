@@ -258,7 +258,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     }
 
     @Override
-    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
         throw new UnsupportedOperationException("The verifier reports no opt-outs");
     }
 

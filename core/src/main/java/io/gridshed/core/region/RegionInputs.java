@@ -152,6 +152,9 @@ public final class RegionInputs {
     }
 
     private static void checkLocalOptOuts(LocalOptOutEntry entry) {
+        if (entry.getKeyGenerationsCount() > 0) {
+            checkSameLength("key_generations", entry.getKeyGenerationsCount(), entry.getDeviceIndexesCount());
+        }
         checkSameLength("counters", entry.getCountersCount(), entry.getDeviceIndexesCount());
         checkSameLength("is_opted_out", entry.getIsOptedOutCount(), entry.getDeviceIndexesCount());
     }

@@ -18,10 +18,12 @@ import org.roaringbitmap.RoaringBitmap;
 final class RegistryChangeApplier {
     private final RegionData data;
     private final EntryContext context;
+    private final int formatVersion;
 
-    RegistryChangeApplier(RegionData data, EntryContext context) {
+    RegistryChangeApplier(RegionData data, EntryContext context, int formatVersion) {
         this.data = data;
         this.context = context;
+        this.formatVersion = formatVersion;
     }
 
     ControlResult applyChange(RegistryChange change) {
@@ -35,8 +37,9 @@ final class RegistryChangeApplier {
         ControlResult.Builder result = context.createResult();
         for (RegistryChange change : batch.getChangesList()) {
             // An earlier change may have raised the epoch.
-            ControlResult part =
-                    new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
+            ControlResult part = new RegistryChangeApplier(
+                            data, context.withEpoch(data.header.getEpoch()), formatVersion)
+                    .applyOnce(change);
             if (part.getRejection() != Rejection.REJECTION_NONE) {
                 return part;
             }
@@ -72,9 +75,12 @@ final class RegistryChangeApplier {
             case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
             case ENROLL_DEVICES -> {
                 List<DeviceRecord> devices = change.getEnrollDevices().getDevicesList();
+                if (formatVersion > 1) {
+                    new RestrictionApplier(data, context).resetLocalOptOuts(devices);
+                }
                 result.mergeFrom(
                         data.header.getIsRestored()
-                                ? new RestoreApplier(data, context).confirmDevices(devices)
+                                ? new RestoreApplier(data, context).confirmDevices(devices, formatVersion)
                                 : enrollment.enrollDevices(devices));
             }
             case RELEASE_DEVICES -> {

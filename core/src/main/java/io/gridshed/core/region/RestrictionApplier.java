@@ -1,11 +1,14 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
+import java.util.List;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -54,9 +57,26 @@ final class RestrictionApplier {
                 .build();
     }
 
+    /** Forgets the opt-out state of each device whose key {@code records} replace, since a new unit counts from 0. */
+    void resetLocalOptOuts(List<DeviceRecord> records) {
+        for (DeviceRecord record : records) {
+            int deviceIndex = record.getKeyGeneration() == 0
+                    ? DeviceIdTable.NOT_FOUND
+                    : data.registry.findDeviceIndex(record.getDeviceId());
+            if (deviceIndex != DeviceIdTable.NOT_FOUND
+                    && Integer.compareUnsigned(record.getKeyGeneration(), data.registry.getKeyGeneration(deviceIndex))
+                            > 0) {
+                data.devices.setValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, 0);
+                data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, 0);
+            }
+        }
+    }
+
     private boolean isNewerOptOut(LocalOptOutEntry entry, int position) {
         int deviceIndex = entry.getDeviceIndexes(position);
         return data.registry.isOwned(deviceIndex)
+                && (entry.getKeyGenerationsCount() == 0
+                        || entry.getKeyGenerations(position) == data.registry.getKeyGeneration(deviceIndex))
                 && Integer.compareUnsigned(entry.getCounters(position), data.registry.getOptOutCounter(deviceIndex))
                         > 0;
     }

@@ -44,7 +44,7 @@ public final class ControlLog implements ControlPlane {
     private static final int FRAGMENT_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 1024;
     private static final int MAX_QUEUED_OPT_OUT_COUNT = 1 << 17;
 
-    private record LocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {}
+    private record LocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {}
 
     private final ReplicatedLog log;
     private final RegionStateMachine state;
@@ -103,9 +103,9 @@ public final class ControlLog implements ControlPlane {
     }
 
     @Override
-    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
         if (isUncommitted(deviceIndex, counter)) {
-            optOuts.offer(new LocalOptOut(deviceIndex, counter, isOptedOut));
+            optOuts.offer(new LocalOptOut(deviceIndex, keyGeneration, counter, isOptedOut));
         }
     }
 
@@ -173,6 +173,7 @@ public final class ControlLog implements ControlPlane {
                     if (isUncommitted(optOut.deviceIndex(), optOut.counter())) {
                         batch.addDeviceIndexes(optOut.deviceIndex())
                                 .addCounters(optOut.counter())
+                                .addKeyGenerations(optOut.keyGeneration())
                                 .addIsOptedOut(optOut.isOptedOut());
                     }
                 },

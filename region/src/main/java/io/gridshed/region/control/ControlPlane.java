@@ -43,5 +43,5 @@ public interface ControlPlane {
      * Queues the opt-out state that a device reported, unless a counter at least as high is committed. A full queue
      * drops it, since every sync repeats it. Until it commits, the caller must itself withhold curtailments.
      */
-    void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut);
+    void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut);
 }

@@ -130,8 +130,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     }
 
     @Override
-    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
-        control.submitLocalOptOut(deviceIndex, counter, isOptedOut);
+    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
+        control.submitLocalOptOut(deviceIndex, keyGeneration, counter, isOptedOut);
     }
 
     @Override

@@ -108,7 +108,7 @@ class ControlLogTest {
 
     @Test
     void holdsExemptionOfDeviceThatWasReleasedJustBefore() {
-        control.submitLocalOptOut(0, 1, true);
+        control.submitLocalOptOut(0, 0, 1, true);
         advanceTime(Duration.ZERO);
         assertThat(state.getShadows().isCurtailment(0)).isFalse();
 
@@ -137,8 +137,8 @@ class ControlLogTest {
         long previousIndex = state.getAppliedIndex();
 
         for (int repetition = 0; repetition < 2; repetition++) {
-            control.submitLocalOptOut(0, 1, true);
-            control.submitLocalOptOut(1, 1, true);
+            control.submitLocalOptOut(0, 0, 1, true);
+            control.submitLocalOptOut(1, 0, 1, true);
             advanceTime(Duration.ZERO);
         }
 

@@ -59,7 +59,7 @@ public abstract class FakeControlPlane implements ControlPlane {
     }
 
     @Override
-    public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
         throw new UnsupportedOperationException("This test expects no opt-out");
     }
 

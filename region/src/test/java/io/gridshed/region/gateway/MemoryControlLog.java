@@ -143,11 +143,12 @@ final class MemoryControlLog {
         }
 
         @Override
-        public void submitLocalOptOut(int deviceIndex, int counter, boolean isOptedOut) {
+        public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
             if (!isCutOff && !dropsOptOuts) {
                 appendEntry(entry -> entry.setLocalOptOuts(LocalOptOutEntry.newBuilder()
                         .addDeviceIndexes(deviceIndex)
                         .addCounters(counter)
+                        .addKeyGenerations(keyGeneration)
                         .addIsOptedOut(isOptedOut)));
             }
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.platform.DurableState;
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DeviceStatus;
@@ -14,6 +15,7 @@ import io.gridshed.region.gateway.SimulatedCell.Request;
 import io.gridshed.region.gateway.SimulatedCell.Transmission;
 import io.gridshed.region.gateway.shard.GatewayCore;
 import io.gridshed.region.gateway.shard.GatewayCounter;
+import io.gridshed.region.gateway.shard.GatewayShard;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -99,6 +101,24 @@ class SessionTest {
     }
 
     @Test
+    void countsOnlyTheOptOutsOfThePresentKeyGeneration() {
+        GatewayShard shard = cell.nodes.getFirst().core.getShard(3);
+        DeviceRegistry registry = cell.log.getCommittedState().getRegistry();
+        shard.handleConfirmation(3, 0, createConfirmation(5));
+        cell.log.revokeKey(3);
+        shard.handleConfirmation(3, 0, createConfirmation(7));
+        cell.devices.set(3, cell.createDevice(3, 1));
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(10_000);
+        assertThat(cell.devices.get(3).agent.isCurtailing()).isTrue();
+
+        shard.handleConfirmation(3, 1, createConfirmation(1));
+
+        assertThat(registry.getOptOutCounter(3)).isEqualTo(1);
+        assertThat(cell.log.getCommittedState().getShadows().isCurtailment(3)).isFalse();
+    }
+
+    @Test
     void releasesAndRedirectsMovedDevice() {
         cell.log.curtailAllDevices("E1");
         cell.runFor(3000);
@@ -149,10 +169,10 @@ class SessionTest {
         GatewayCore core = cell.nodes.getFirst().core;
         long initialCount = cell.sumCounter(GatewayCounter.CONFIRMATIONS);
         for (int attempt = 0; attempt < 1000; attempt++) {
-            core.getShard(3).handleConfirmation(3, createConfirmation(0));
+            core.getShard(3).handleConfirmation(3, 0, createConfirmation(0));
         }
-        core.getShard(3).handleConfirmation(3, createConfirmation(1));
-        core.getShard(5).handleConfirmation(5, createConfirmation(0));
+        core.getShard(3).handleConfirmation(3, 0, createConfirmation(1));
+        core.getShard(5).handleConfirmation(5, 0, createConfirmation(0));
 
         // A burst of 20 from one device, and one from the other.
         assertThat(cell.sumCounter(GatewayCounter.CONFIRMATIONS) - initialCount).isEqualTo(21);

@@ -64,7 +64,8 @@ final class CoapShard implements DeviceLink {
         }
         switch (message) {
             case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
-            case FromDevice.PushResponse response -> shard.handleConfirmation(deviceIndex, response.confirmation());
+            case FromDevice.PushResponse response ->
+                shard.handleConfirmation(deviceIndex, keyGenerations.get(slot), response.confirmation());
             case FromDevice.Upload upload ->
                 shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
                     if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
@@ -138,11 +139,16 @@ final class CoapShard implements DeviceLink {
         if (sync.isNewest()) {
             addresses.setAddress(slot, sender);
         }
-        shard.handleSync(deviceIndex, sync.request(), sync.isNewest() ? this : null, (reply, writeDeadlineNanos) -> {
-            if (endpoint.writeSyncReply(sync.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
-                sendWritten(sender, writeDeadlineNanos);
-            }
-        });
+        shard.handleSync(
+                deviceIndex,
+                keyGenerations.get(slot),
+                sync.request(),
+                sync.isNewest() ? this : null,
+                (reply, writeDeadlineNanos) -> {
+                    if (endpoint.writeSyncReply(sync.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                        sendWritten(sender, writeDeadlineNanos);
+                    }
+                });
     }
 
     /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */

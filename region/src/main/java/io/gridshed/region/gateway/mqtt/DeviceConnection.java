@@ -165,11 +165,13 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                         createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
                 // A device reports no round-trip time until its first reply after a boot or after its link came up.
                 shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
-                        .submitTask(() -> shard.handleSync(deviceIndex, sync.request(), table, responder));
+                        .submitTask(() ->
+                                shard.handleSync(deviceIndex, login.keyGeneration(), sync.request(), table, responder));
             }
             case Uplink.PushResponse response ->
                 shard.getConfirmationQueue()
-                        .submitTask(() -> shard.handleConfirmation(deviceIndex, response.confirmation()));
+                        .submitTask(() ->
+                                shard.handleConfirmation(deviceIndex, login.keyGeneration(), response.confirmation()));
             case Uplink.Upload upload -> {
                 Responder<UploadReply> responder = createResponder(Downlink.UploadResponse::new);
                 if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {

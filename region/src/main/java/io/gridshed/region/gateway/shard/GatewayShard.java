@@ -130,12 +130,17 @@ public final class GatewayShard implements Worker {
     /**
      * Records a sync and answers it, unless the device has exceeded its rate limit.
      *
+     * @param keyGeneration that of the key which authenticated the request
      * @param link where to push from now on, or null if a later sync has overtaken this one
      */
     public void handleSync(
-            int deviceIndex, SyncRequest request, @Nullable DeviceLink link, Responder<SyncReply> responder) {
+            int deviceIndex,
+            int keyGeneration,
+            SyncRequest request,
+            @Nullable DeviceLink link,
+            Responder<SyncReply> responder) {
         // An opt-out is honored whatever the device's request rate.
-        recordOptOutState(deviceIndex, request.status());
+        recordOptOutState(deviceIndex, keyGeneration, request.status());
         if (!tryAdmitRequest(deviceIndex)) {
             return;
         }
@@ -151,8 +156,8 @@ public final class GatewayShard implements Worker {
     }
 
     /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */
-    public void handleConfirmation(int deviceIndex, Confirmation confirmation) {
-        recordOptOutState(deviceIndex, confirmation.status());
+    public void handleConfirmation(int deviceIndex, int keyGeneration, Confirmation confirmation) {
+        recordOptOutState(deviceIndex, keyGeneration, confirmation.status());
         if (confirmationRateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis)) {
             core.getCounters().incrementCount(GatewayCounter.CONFIRMATIONS);
             recorder.recordStatus(deviceIndex, confirmation.status());
@@ -178,13 +183,14 @@ public final class GatewayShard implements Worker {
                 pending -> pending == null ? deviceIndexes : RoaringBitmap.or(pending, deviceIndexes));
     }
 
-    private void recordOptOutState(int deviceIndex, DeviceStatus status) {
+    private void recordOptOutState(int deviceIndex, int keyGeneration, DeviceStatus status) {
         if (status.optOutCounter() > 0) {
-            sessions.recordOptOutState(core.getLayout().getSlot(deviceIndex), status);
+            sessions.recordOptOutState(core.getLayout().getSlot(deviceIndex), keyGeneration, status);
             // Before the catch-up, the key may be a revoked one. The device repeats its counter in every status.
             if (core.hasCaughtUp()
                     && status.optOutCounter() > core.getRegistry().getOptOutCounter(deviceIndex)) {
-                core.getControl().submitLocalOptOut(deviceIndex, status.optOutCounter(), status.isOptedOut());
+                core.getControl()
+                        .submitLocalOptOut(deviceIndex, keyGeneration, status.optOutCounter(), status.isOptedOut());
             }
         }
     }

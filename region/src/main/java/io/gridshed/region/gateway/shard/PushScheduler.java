@@ -257,8 +257,9 @@ final class PushScheduler {
                 enqueueIfUnconfirmed(slot);
                 return false;
             }
-            int committedCounter = core.getRegistry().getOptOutCounter(deviceIndex);
-            if (state.expiresAtMillis() <= regionTimeMillis || sessions.isOptedOut(slot, committedCounter)) {
+
+            if (state.expiresAtMillis() <= regionTimeMillis
+                    || sessions.isOptedOut(slot, core.getRegistry(), deviceIndex)) {
                 return false;
             }
         }

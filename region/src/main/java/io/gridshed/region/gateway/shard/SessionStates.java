@@ -1,8 +1,10 @@
 package io.gridshed.region.gateway.shard;
 
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class SessionStates {
 
     /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
     private int[] optOutReports = new int[0];
+
+    /** By slot: the key generation of its opt-out report. Most devices keep generation 0 and have no entry. */
+    private final Int2IntOpenHashMap reportGenerations = new Int2IntOpenHashMap();
 
     void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
         ensureCapacity(slot);
@@ -39,8 +44,16 @@ final class SessionStates {
         contactTimeSeconds[slot] = (int) (nowMillis / 1000);
     }
 
-    void recordOptOutState(int slot, DeviceStatus status) {
+    void recordOptOutState(int slot, int keyGeneration, DeviceStatus status) {
         ensureCapacity(slot);
+        int comparison = Integer.compareUnsigned(keyGeneration, reportGenerations.get(slot));
+        if (comparison < 0) {
+            return;
+        }
+        if (comparison > 0) {
+            reportGenerations.put(slot, keyGeneration);
+            optOutReports[slot] = 0;
+        }
         int report = status.optOutCounter() << 1 | (status.isOptedOut() ? 1 : 0);
         if (Integer.compareUnsigned(report, optOutReports[slot]) > 0) {
             optOutReports[slot] = report;
@@ -48,8 +61,10 @@ final class SessionStates {
     }
 
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
-    boolean isOptedOut(int slot, int committedCounter) {
-        return (optOutReports[slot] & 1) != 0 && optOutReports[slot] >>> 1 >= committedCounter;
+    boolean isOptedOut(int slot, DeviceRegistry registry, int deviceIndex) {
+        return (optOutReports[slot] & 1) != 0
+                && optOutReports[slot] >>> 1 >= registry.getOptOutCounter(deviceIndex)
+                && reportGenerations.get(slot) == registry.getKeyGeneration(deviceIndex);
     }
 
     /** Returns the link of the device's last sync, or null if it has none. */

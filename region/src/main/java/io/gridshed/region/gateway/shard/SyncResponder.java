@@ -125,8 +125,7 @@ final class SyncResponder {
             return true;
         }
         int slot = core.getLayout().getSlot(deviceIndex);
-        if (state.isCurtailment()
-                && (!isSendWindowOpen || sessions.isOptedOut(slot, registry.getOptOutCounter(deviceIndex)))) {
+        if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, registry, deviceIndex))) {
             return false;
         }
         UploadCredit credit = request.isPrimary()
