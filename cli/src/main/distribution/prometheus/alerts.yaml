@@ -77,6 +77,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot commit the rounds of an event."
           runbook: a-node-is-overloaded
+      - alert: GridshedCommandLimitReached
+        expr: max by (region) (gridshed_dispatch_alarms{alarm="command_limit"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "An event in {{ $labels.region }} is at its limit on commanded load."
+          runbook: an-event-misses-its-target
+      - alert: GridshedEventAlarm
+        expr: max by (region, alarm) (gridshed_dispatch_alarms{alarm!="command_limit"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An event in {{ $labels.region }} has the alarm {{ $labels.alarm }}."
+          runbook: an-event-misses-its-target
+      - alert: GridshedEventShortfall
+        expr: max by (region) (gridshed_dispatch_shortfall_watts) > 0.05 * max by (region) (gridshed_dispatch_target_watts)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} cannot deliver its share of a running or scheduled event."
+          runbook: an-event-misses-its-target
       - alert: GridshedSyncsUnavailable
         expr: rate(gridshed_gateway_syncs_unavailable_total[2m]) > 0.05 * rate(gridshed_gateway_syncs_total[2m])
         for: 2m

@@ -16,6 +16,7 @@ import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ClusterHealth;
+import io.gridshed.api.operator.EventAlarm;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.ExemptionKind;
@@ -33,6 +34,8 @@ import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;
@@ -238,6 +241,27 @@ class ReconciliationTest {
                 .isInstanceOfSatisfying(
                         ProblemException.class,
                         e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
+    }
+
+    @Test
+    void reportsTheShortfallAtTheCommandLimitAndDeliversAHigherLimit() {
+        createEvent();
+        south.measurement = RoundMeasurement.newBuilder()
+                .setShedWatts(200_000)
+                .setEstimatedWatts(150_000)
+                .setShortfallWatts(300_000)
+                .addAlarms(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT)
+                .build();
+
+        EventStatus status = services.events().getEventStatus("E1", 0, Duration.ZERO);
+        assertThat(status.alarms()).containsExactly(EventAlarm.COMMAND_LIMIT);
+        assertThat(status.shortfallMw()).isEqualTo(0.3);
+        assertThat(status.estimatedMw()).isEqualTo(0.15);
+        assertThat(status.commandLimitPercent()).isEqualTo(200);
+
+        services.events().amendEvent(createCaller("amend"), "E1", new AmendRequest(null, null, null, null, 300, null));
+        assertThat(south.events.get("E1").getCommandLimitPercent()).isEqualTo(300);
+        assertThat(south.events.get("E1").getTargetWatts()).isEqualTo(500_000);
     }
 
     @Test

@@ -29,6 +29,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
+    volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
@@ -105,7 +106,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                         .setAppliedIndex(appliedIndex.get())
                         .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
                         .setLastRound(RoundStatus.newBuilder()
-                                .setMeasurement(RoundMeasurement.newBuilder().setCapacityWatts(capacityWatts)))
+                                .setMeasurement(measurement.toBuilder().setCapacityWatts(capacityWatts)))
                         .build());
     }
 

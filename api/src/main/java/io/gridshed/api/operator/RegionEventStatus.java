@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param measuredMw the shed against the control group; absent while it is unknown
  * @param marginMw the half-width of the 95% confidence interval of {@code measuredMw}
  * @param capacityMw the most that the region could deliver now
+ * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
+ * @param settlingMw the expected further change of {@code measuredMw} from commands that were already sent
+ * @param shortfallMw the part of the share that the capacity, or the limit on commanded load, does not cover
+ * @param commandedMw the shed that the assigned devices should deliver, whatever they report
+ * @param commandLimitMw the limit on {@code commandedMw}
  * @param selectedCount devices that any round has added
  * @param assignedCount devices whose desired state is a curtailment of this event now
  * @param assignedHomeCount the homes of the assigned devices
@@ -27,7 +32,12 @@ public record RegionEventStatus(
         @Nullable Double measuredMw,
         @Nullable Double marginMw,
         @Nullable Double capacityMw,
-
+        @Nullable Double estimatedMw,
+        @Nullable Double settlingMw,
+        double shortfallMw,
+        @Nullable Double commandedMw,
+        @Nullable Double commandLimitMw,
+        List<EventAlarm> alarms,
         long selectedCount,
         long assignedCount,
         long assignedHomeCount,

@@ -67,6 +67,7 @@ public final class EventService {
         Optional.ofNullable(request.end()).map(Instant::toEpochMilli).ifPresent(amendment::setEndMillis);
         Optional.ofNullable(request.restoreWindowS())
                 .ifPresent(seconds -> amendment.setRestoreWindowMillis(seconds * 1000));
+        Optional.ofNullable(request.commandLimitPercent()).ifPresent(amendment::setCommandLimitPercent);
         if (!Boolean.TRUE.equals(request.confirm())) {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }

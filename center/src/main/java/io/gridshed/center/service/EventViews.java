@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import io.gridshed.api.operator.EventAlarm;
 import io.gridshed.api.operator.EventState;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -10,12 +11,15 @@ import io.gridshed.api.operator.RegionViews;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.dispatch.CommandedLoad;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the operator API's descriptions of events. */
 final class EventViews {
@@ -48,12 +52,15 @@ final class EventViews {
         boolean isRunning = summary.state() == EventState.ACTIVE || summary.state() == EventState.SCHEDULED;
         return new EventStatus(
                 summary,
-                regions.stream()
-                        .map(RegionEventStatus::measuredMw)
-                        .filter(Objects::nonNull)
-                        .reduce(EventViews::addMegawatts)
-                        .orElse(null),
+                sumMegawatts(regions, RegionEventStatus::measuredMw),
+                sumMegawatts(regions, RegionEventStatus::estimatedMw),
                 isRunning ? computeShortfallMw(event, regions) : 0,
+                CommandedLoad.resolveLimitPercent(event.getCommandLimitPercent()),
+                regions.stream()
+                        .flatMap(region -> region.alarms().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 regions.stream().mapToLong(RegionEventStatus::assignedCount).sum(),
                 regions.stream().mapToLong(RegionEventStatus::confirmedCount).sum(),
                 List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), EventTable::isUndelivered)
@@ -65,7 +72,7 @@ final class EventViews {
 
     /**
      * A region without a measurement counts with its share. A region that cancelled locally counts with nothing, and
-     * the others do not take over its share.
+     * the others do not take over its share. Nor do they take over what a limit on commanded load withholds.
      */
     private static double computeShortfallMw(EventRecord event, List<RegionEventStatus> regions) {
         Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(regions, RegionEventStatus::region);
@@ -74,7 +81,11 @@ final class EventViews {
         for (Map.Entry<String, Share> entry : event.getSharesMap().entrySet()) {
             RegionEventStatus status = statuses.get(entry.getKey());
             Share share = entry.getValue();
-            if (!EventTable.isClosed(share) && (status == null || !status.isCancelledLocally())) {
+            if (status != null && status.alarms().contains(EventAlarm.COMMAND_LIMIT)) {
+                double deliverableWatts = (double) RegionViews.toWatts(status.shareMw() - status.shortfallMw());
+                openShareWatts += deliverableWatts;
+                capacityWatts += deliverableWatts;
+            } else if (!EventTable.isClosed(share) && (status == null || !status.isCancelledLocally())) {
                 Double capacityMw = status == null ? null : status.capacityMw();
                 openShareWatts += share.getWatts();
                 capacityWatts += capacityMw == null ? share.getWatts() : RegionViews.toWatts(capacityMw);
@@ -98,6 +109,15 @@ final class EventViews {
         return isCancelled
                 ? EventState.CANCELLED
                 : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
+    }
+
+    /** Returns null if no region has a value. */
+    private static @Nullable Double sumMegawatts(
+            List<RegionEventStatus> regions, Function<RegionEventStatus, @Nullable Double> getMegawatts) {
+        return regions.stream()
+                .flatMap(region -> Stream.ofNullable(getMegawatts.apply(region)))
+                .reduce(EventViews::addMegawatts)
+                .orElse(null);
     }
 
     private static double addMegawatts(double first, double second) {

@@ -14,6 +14,7 @@ import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.core.dispatch.CommandedLoad;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -72,7 +73,9 @@ public final class EventCommand {
         }
     }
 
-    @Command(name = "amend", description = "Change the target, start, end or restore window of an event.")
+    @Command(
+            name = "amend",
+            description = "Change the target, start, end, restore window or command limit of an event.")
     static final class Amend extends ChangeCommand {
         @Parameters(paramLabel = "EVENT_ID")
         private String eventId = "";
@@ -96,6 +99,13 @@ public final class EventCommand {
                 description = "The new restore window.")
         private @Nullable Long restoreWindowS;
 
+        @Option(
+                names = "--command-limit-percent",
+                paramLabel = "PERCENT",
+                description = "The limit on commanded load, relative to the target (initially "
+                        + CommandedLoad.DEFAULT_LIMIT_PERCENT + "). If meters are wrong, the true shed rises with it.")
+        private @Nullable Integer commandLimitPercent;
+
         @Option(names = "--confirm", description = CONFIRM_DESCRIPTION)
         private boolean isConfirmed;
 
@@ -113,7 +123,7 @@ public final class EventCommand {
             return client.amendEvent(
                     idempotencyKey,
                     eventId,
-                    new AmendRequest(targetMw, startTime, endTime, restoreWindowS, isConfirmed));
+                    new AmendRequest(targetMw, startTime, endTime, restoreWindowS, commandLimitPercent, isConfirmed));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.gridshed.cli.event;
 
+import io.gridshed.api.operator.EventAlarm;
 import io.gridshed.api.operator.EventPreview;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -7,6 +8,7 @@ import io.gridshed.api.operator.RegionEventStatus;
 import io.gridshed.api.operator.RoundStatus;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -52,12 +54,14 @@ final class EventText {
 
     static void printStatus(EventStatus status, PrintWriter out, LocalTimes times) {
         EventSummary event = status.event();
+        Double estimatedMw = status.estimatedMw();
         TextTable.ofFields()
                 .addField("Event", event.eventId() + ", revision " + event.revision())
                 .addField("Name", event.name())
                 .addField("State", event.state())
                 .addField("Target (MW)", event.targetMw())
                 .addField("Measured (MW)", status.measuredMw())
+                .addField("  of which estimated", estimatedMw == null || estimatedMw == 0 ? null : estimatedMw)
                 .addField("SHORTFALL (MW)", status.shortfallMw() > 0 ? status.shortfallMw() : null)
                 .addField("Start", event.start())
                 .addField("End", event.end())
@@ -65,6 +69,7 @@ final class EventText {
                 .addField("PENDING in", status.pendingRegions())
                 .addField("UNREACHABLE", status.unreachableRegions())
                 .printTable(out, times);
+        printAlarms(status, out);
         out.println();
         var table = new TextTable(List.of(
                 "REGION",
@@ -72,6 +77,7 @@ final class EventText {
                 "SHARE_MW",
                 "MEASURED_MW",
                 "MARGIN_MW",
+                "SETTLING_MW",
                 "SELECTED",
                 "ASSIGNED",
                 "CONFIRMED",
@@ -85,6 +91,7 @@ final class EventText {
                     region.shareMw(),
                     region.measuredMw(),
                     region.marginMw(),
+                    region.settlingMw(),
                     region.selectedCount(),
                     region.assignedCount(),
                     region.confirmedCount(),
@@ -116,5 +123,22 @@ final class EventText {
             }
         }
         table.printTable(out, times);
+    }
+
+    private static void printAlarms(EventStatus status, PrintWriter out) {
+        for (EventAlarm alarm : status.alarms()) {
+            List<String> regions = status.regions().stream()
+                    .filter(region -> region.alarms().contains(alarm))
+                    .map(RegionEventStatus::region)
+                    .toList();
+            out.printf(
+                    "ALARM %s in %s: %s.%n",
+                    EnumNames.formatConstant(alarm), String.join(", ", regions), alarm.getDescription());
+            if (alarm == EventAlarm.COMMAND_LIMIT) {
+                out.printf(
+                        "The limit is %d%% of the target. To raise it: gridshed event amend %s --command-limit-percent PERCENT%n",
+                        status.commandLimitPercent(), status.event().eventId());
+            }
+        }
     }
 }

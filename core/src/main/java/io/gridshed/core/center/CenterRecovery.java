@@ -368,6 +368,7 @@ final class CenterRecovery {
                 .setEndMillis(newest.getEndMillis())
                 .setRestoreWindowMillis(newest.getRestoreWindowMillis())
                 .setRampInMillis(newest.getRampInMillis())
+                .setCommandLimitPercent(newest.getCommandLimitPercent())
                 .setPriority(newest.getPriority());
         Map<String, Share> shares = new TreeMap<>(event.getSharesMap());
         copiesByRegion.forEach((region, copy) -> {

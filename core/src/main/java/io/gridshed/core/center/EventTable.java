@@ -123,6 +123,7 @@ public final class EventTable {
                 .setEndMillis(event.getEndMillis())
                 .setRestoreWindowMillis(event.getRestoreWindowMillis())
                 .setRampInMillis(event.getRampInMillis())
+                .setCommandLimitPercent(event.getCommandLimitPercent())
                 .setPriority(event.getPriority())
                 .addAllReplacedEventIds(event.getReplacedEventIdsList())
                 .setIsCancelled(event.getIsCancelled())
@@ -218,6 +219,9 @@ public final class EventTable {
         }
         if (request.hasRestoreWindowMillis()) {
             event.setRestoreWindowMillis(request.getRestoreWindowMillis());
+        }
+        if (request.hasCommandLimitPercent()) {
+            event.setCommandLimitPercent(request.getCommandLimitPercent());
         }
         Optional<Decision> refusal = checkAmendment(request, current, event.build(), nowMillis);
         if (refusal.isPresent()) {

@@ -18,6 +18,7 @@ final class RefusedAmends {
                 .setEndMillis(current.getEndMillis())
                 .setRestoreWindowMillis(current.getRestoreWindowMillis())
                 .setRampInMillis(current.getRampInMillis())
+                .setCommandLimitPercent(current.getCommandLimitPercent())
                 .putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
     }
 
@@ -37,7 +38,8 @@ final class RefusedAmends {
                             .setStartMillis(values.getStartMillis())
                             .setEndMillis(values.getEndMillis())
                             .setRestoreWindowMillis(values.getRestoreWindowMillis())
-                            .setRampInMillis(values.getRampInMillis());
+                            .setRampInMillis(values.getRampInMillis())
+                            .setCommandLimitPercent(values.getCommandLimitPercent());
                     values.getShareWattsMap()
                             .forEach((region, watts) -> reverted.putShares(
                                     region,

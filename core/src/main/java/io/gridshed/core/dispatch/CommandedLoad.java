@@ -55,7 +55,7 @@ public final class CommandedLoad {
                 break;
             }
         }
-        return resolveLimitPercent(0)
+        return resolveLimitPercent(event.getSpec().getCommandLimitPercent())
                 / 100.0
                 * (targetWatts + REBOUND_ALLOWANCE_FRACTION * (highestWatts - targetWatts));
     }

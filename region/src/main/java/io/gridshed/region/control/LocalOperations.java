@@ -21,6 +21,7 @@ import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.registry.RegistryReader;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
@@ -126,13 +127,13 @@ public final class LocalOperations {
         RegionEvent event = readEvent(eventId);
         RegionEventStatus status =
                 RegionViews.describeEvent(region, statusReader.getEventStatus(event, afterRoundNumber));
-        double shortfallWatts = event.isRunning() && !event.rounds().isEmpty()
-                ? event.rounds().getLast().measurement().getShortfallWatts()
-                : 0;
         return new EventStatus(
                 summarizeEvent(event),
                 status.measuredMw(),
-                RegionViews.toMegawatts(shortfallWatts),
+                status.estimatedMw(),
+                status.shortfallMw(),
+                CommandedLoad.resolveLimitPercent(event.getSpec().getCommandLimitPercent()),
+                status.alarms(),
                 status.assignedCount(),
                 status.confirmedCount(),
                 List.of(),

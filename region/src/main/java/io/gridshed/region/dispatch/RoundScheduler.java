@@ -88,6 +88,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             NodeContext context, ControlPlane control, DeviceObservations observations) {
         DispatchSettings settings =
                 context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
+        new DispatchMetrics(control, context.node().site()).bindTo(context.metrics());
         return startScheduler(context.runtime(), control, observations, settings, context.metrics());
     }
 

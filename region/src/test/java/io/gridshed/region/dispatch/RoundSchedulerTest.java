@@ -81,6 +81,31 @@ class RoundSchedulerTest {
     }
 
     @Test
+    void exportsTargetShortfallAndAlarms() {
+        var metrics = new SimpleMeterRegistry();
+        new DispatchMetrics(control, "north").bindTo(metrics);
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setTargetWatts(1_000_000)));
+        awaitRound(1);
+        assertThat(metrics.get("gridshed.dispatch.target.watts").gauge().value())
+                .isEqualTo(1_000_000);
+        assertThat(metrics.get("gridshed.dispatch.shortfall.watts").gauge().value())
+                .isEqualTo(150_000);
+        assertThat(metrics.get("gridshed.dispatch.alarms").gauges()).allMatch(gauge -> gauge.value() == 0);
+
+        control.nowMillis = START_MILLIS + 70_000;
+        awaitRound(2);
+        assertThat(metrics.get("gridshed.dispatch.measured.watts").gauge().value())
+                .isNaN();
+        assertThat(metrics.get("gridshed.dispatch.alarms")
+                        .tag("alarm", "shed_unknown")
+                        .gauge()
+                        .value())
+                .isOne();
+    }
+
+    @Test
     void followerQuotesButAppendsOnlyOnceItLeads() {
         control.isLeader = false;
         recordReports(DEVICE_COUNT);
