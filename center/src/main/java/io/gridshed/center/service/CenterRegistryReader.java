@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ final class CenterRegistryReader implements RegistryReader {
                 region,
                 enrollment,
                 location.destinationRegion(),
-                status == null ? null : mergeFormerRegions(deviceId, region, status));
+                status == null ? null : mergeFormerRegions(region, status, former -> fetchStatus(deviceId, former)));
     }
 
     @Override
@@ -96,7 +97,8 @@ final class CenterRegistryReader implements RegistryReader {
     }
 
     /** Adds the commands of the regions that the device has left. Those that do not answer stay in {@code former_regions}. */
-    private RegionDeviceStatus mergeFormerRegions(String deviceId, String region, RegionDeviceStatus status) {
+    static RegionDeviceStatus mergeFormerRegions(
+            String region, RegionDeviceStatus status, Function<String, @Nullable RegionDeviceStatus> fetchStatus) {
         RegionDeviceStatus.Builder merged = status.toBuilder().clearCommands().clearFormerRegions();
         List<DeviceCommand> commands = new ArrayList<>(status.getCommandsList());
         Set<String> visitedRegions = new HashSet<>(Set.of(region));
@@ -106,7 +108,7 @@ final class CenterRegistryReader implements RegistryReader {
             if (!visitedRegions.add(formerRegion)) {
                 continue;
             }
-            RegionDeviceStatus former = fetchStatus(deviceId, formerRegion);
+            RegionDeviceStatus former = fetchStatus.apply(formerRegion);
             if (former == null) {
                 merged.addFormerRegions(formerRegion);
                 continue;

@@ -51,7 +51,9 @@ final class SpellingCheck {
         lineNumbers.setValue(index, Math.toIntExact(reader.getLineNumber()));
         int earlierIndex = indexByFoldedHash.put(computeFoldedHash(id), index);
         if (earlierIndex != DeviceIdTable.NOT_FOUND) {
-            throw createError(index, ids.getId(earlierIndex), "an earlier row");
+            throw reader.createError(
+                    "%s='%s' is spelled '%s' in an earlier row, on line %d; use one spelling, the registry's if it has one"
+                            .formatted(columnName, id, ids.getId(earlierIndex), lineNumbers.getValue(earlierIndex)));
         }
     }
 

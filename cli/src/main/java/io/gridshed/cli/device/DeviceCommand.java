@@ -10,6 +10,7 @@ import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
 import io.gridshed.cli.operator.ChangeCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +91,13 @@ public final class DeviceCommand {
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
-            return client.addExemption(idempotencyKey, createRequest(ExemptionKind.EXEMPTION, null));
+            OperationResponse response =
+                    client.addExemption(idempotencyKey, createRequest(ExemptionKind.EXEMPTION, null));
+            if (response.outcome() == Outcome.REFUSED && selection.hasOnlyFile()) {
+                getErr().println(
+                                "'exemption import FILE' names the line of a defect, and accepts devices that are not enrolled yet.");
+            }
+            return response;
         }
     }
 

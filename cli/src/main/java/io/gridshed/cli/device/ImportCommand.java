@@ -22,7 +22,7 @@ final class ImportCommand extends OperatorCommand {
     @Parameters(
             paramLabel = "FILE",
             description =
-                    "Columns: device_id, region, device_type, rated_kw; optionally home_id, substation, feeder, program, comfort_min, comfort_max.")
+                    "Columns: device_id, region, device_type, rated_kw; optionally home_id, substation, feeder, program, comfort_min, comfort_max, metering.")
     private Path file = Path.of("");
 
     @Option(names = "--dry-run", description = "Check the file and count its changes, but change nothing.")
