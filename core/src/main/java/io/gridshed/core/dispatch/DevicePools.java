@@ -27,13 +27,6 @@ record DevicePools(
         RoaringBitmap releasable,
         RoaringBitmap rotating,
         RoaringBitmap selected) {
-    /** A waived device counts as never selected. It is early in the order, so a postponed event takes it first. */
-    DevicePools {
-        unused = RoaringBitmap.or(unused, RoaringBitmap.and(reusable, availability.waived()));
-        reusable = RoaringBitmap.andNot(reusable, availability.waived());
-        selected = RoaringBitmap.andNot(selected, availability.waived());
-    }
-
     /** Returns the pools of an event that has selected no device. */
     static DevicePools createInitialPools(Strata strata, Availability availability) {
         var none = new RoaringBitmap();

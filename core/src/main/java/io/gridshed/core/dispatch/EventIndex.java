@@ -89,10 +89,6 @@ final class EventIndex {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             change.addedDevices().forEach((int deviceIndex) -> {
                 lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount;
-                if (change.notBeforeMillis() > change.timeMillis()) {
-                    // The event has yet to begin, so an earlier selection was withdrawn by an amend.
-                    startCounts[getSlot(deviceIndex)] = 0;
-                }
                 if (startCounts[getSlot(deviceIndex)]++ == 0) {
                     long limitMillis = limitMillisByProgram.computeIfAbsent(
                             state.getRegistry().getProgram(deviceIndex),
@@ -101,12 +97,16 @@ final class EventIndex {
                             deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
                 }
             });
-            change.releasedDevices()
-                    .forEach((int deviceIndex) -> lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount);
+            change.releasedDevices().forEach((int deviceIndex) -> {
+                int slot = getSlot(deviceIndex);
+                if (change.timeMillis()
+                        < event.changes().get(lastChangeIndexes[slot]).notBeforeMillis()) {
+                    // The device had not begun, so its next addition is its first start.
+                    startCounts[slot] = 0;
+                }
+                lastChangeIndexes[slot] = indexedChangeCount;
+            });
         }
-        state.getUsage(event.getEventId())
-                .waivedDevices()
-                .forEach((int deviceIndex) -> rotationSeconds[getSlot(deviceIndex)] = Integer.MAX_VALUE);
     }
 
     /** Returns a candidate's position in per-device arrays, whose length is proportional to the number of candidates. */

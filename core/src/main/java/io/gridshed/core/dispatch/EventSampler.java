@@ -123,8 +123,10 @@ final class EventSampler {
                 resting.or(change.releasedDevices());
             }
         }
+        // A waived device counts as never selected. It is early in the order, so a postponed event takes it first.
+        RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.waived());
         RoaringBitmap reusable = Bitmaps.filterBitmap(
-                RoaringBitmap.andNot(RoaringBitmap.and(available, event.selectedDevices()), resting),
+                RoaringBitmap.andNot(RoaringBitmap.and(available, used), resting),
                 deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT
                         && !index.isRotationDue(
                                 deviceIndex,
@@ -132,11 +134,11 @@ final class EventSampler {
         return new DevicePools(
                 index.getStrata(),
                 availability,
-                RoaringBitmap.andNot(available, event.selectedDevices()),
+                RoaringBitmap.andNot(available, used),
                 reusable,
                 releasable,
                 rotating,
-                event.selectedDevices());
+                used);
     }
 
     /** Returns the devices that left since the last round for another reason, such as an opt-out or a displacement. */

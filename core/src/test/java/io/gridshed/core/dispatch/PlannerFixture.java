@@ -116,6 +116,11 @@ final class PlannerFixture {
         applyEntry(createEntry().setRound(round));
     }
 
+    void commitWaivers() {
+        UsageWaivers.planWaivers(state, observations, () -> nowMillis)
+                .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
+    }
+
     CapacityQuote quoteCapacity(EventSpec.Builder spec) {
         return planner.quoteCapacity(spec.build(), nowMillis);
     }

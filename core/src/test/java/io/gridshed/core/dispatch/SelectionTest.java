@@ -175,6 +175,33 @@ class SelectionTest {
     }
 
     @Test
+    void eventWhoseFirstSurveyFoundOneDeviceUsesTheLaterOnes() {
+        region.enrollDevices(1000, 1);
+        region.advanceRound(1);
+        assertThat(region.dispatchEvent(region.createSpec("E1", 300, EMERGENCY)))
+                .isEqualTo(1);
+        region.advanceRound(1000);
+
+        assertThat(region.runRound("E1")).isCloseTo(300, withinPercentage(2));
+    }
+
+    @Test
+    void postponedEventTakesItsWaivedDevicesAgainAtOnce() {
+        connectDevices(1000, 1);
+        EventSpec.Builder spec = region.createSpec("E1", 600, ROUTINE).setStartMillis(region.nowMillis + 240_000);
+        region.dispatchEvent(spec);
+        RoaringBitmap firstSelection = region.getEvent("E1").assignedDevices();
+        assertThat(region.dispatchEvent(spec.setRevision(2).setStartMillis(region.nowMillis + 1_200_000)))
+                .isZero();
+        region.advanceRound(1000);
+        region.commitWaivers();
+
+        assertThat(region.dispatchEvent(spec.setRevision(3).setStartMillis(region.nowMillis + 30_000)))
+                .isEqualTo(600);
+        assertThat(region.getEvent("E1").assignedDevices()).isEqualTo(firstSelection);
+    }
+
+    @Test
     void keepsHoldoutOfDesignThatStoresNone() {
         connectDevices(1000, 1);
         region.deliverSpec(region.createSpec("E1", 100, ROUTINE));
