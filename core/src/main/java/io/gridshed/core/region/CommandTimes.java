@@ -81,13 +81,16 @@ public final class CommandTimes {
     /** Applies the amends after {@code logIndex} that moved a time before it was reached. */
     private long followAmends(long logIndex, long plannedMillis, ToLongFunction<EventSpec> getSpecifiedMillis) {
         long millis = plannedMillis;
+        long previousMillis = 0;
         for (EventRevision revision : event.revisions()) {
             if (revision.timeMillis() >= millis) {
                 break;
             }
-            if (revision.logIndex() > logIndex) {
-                millis = Math.max(revision.timeMillis(), getSpecifiedMillis.applyAsLong(revision.spec()));
+            long specifiedMillis = getSpecifiedMillis.applyAsLong(revision.spec());
+            if (revision.logIndex() > logIndex && specifiedMillis != previousMillis) {
+                millis = Math.max(revision.timeMillis(), specifiedMillis);
             }
+            previousMillis = specifiedMillis;
         }
         return millis;
     }

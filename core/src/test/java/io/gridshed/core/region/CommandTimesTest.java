@@ -50,6 +50,16 @@ class CommandTimesTest {
     }
 
     @Test
+    void keepsAnEarlyBeginThroughANewTarget() {
+        region.deliverEvent(createTimedSpec(1, 5, 20));
+        region.applyRound(region.planRound("E1", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(toMillis(2)));
+        region.deliverEvent(createTimedSpec(2, 5, 20).setTargetWatts(5));
+
+        assertThat(listWindowMinutes()).containsExactly(2L, 5L, 20L, 25L);
+    }
+
+    @Test
     void hasOnlyRampsAfterACancelDuringTheRampIn() {
         EventSpec.Builder spec = createTimedSpec(1, 12, 60).setRampInMillis(600_000);
         startEvent(spec);

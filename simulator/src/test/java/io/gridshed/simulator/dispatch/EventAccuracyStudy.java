@@ -3,7 +3,6 @@ package io.gridshed.simulator.dispatch;
 import com.google.common.math.Stats;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.simulator.appliance.MeterSettings;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +34,9 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         /** An emergency asks for more than one feeder has, during a regional event. */
         FEEDER_EMERGENCY,
         /** Half of the devices come online during an event that needs them. */
-        LATE_DEVICES
+        LATE_DEVICES,
+        /** The targets of scenarios/field-hold.yaml. */
+        FIELD_HOLD
     }
 
     /** The comparisons of one event over all seeds. */
@@ -56,11 +57,15 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         }
     }
 
-    /** Arguments: timeline, fleet ({@code physical} or {@code steady}), device count, interval in seconds and seed count. */
+    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds and seed count. */
     public static void main(String[] arguments) {
         var study = new EventAccuracyStudy(
                 Timeline.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
-                arguments[1].equals("steady") ? LoopFleet.STEADY : LoopFleet.PHYSICAL,
+                switch (arguments[1]) {
+                    case "steady" -> LoopFleet.STEADY;
+                    case "physical" -> LoopFleet.PHYSICAL;
+                    default -> FieldFleet.createVariant(arguments[1], 1);
+                },
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]));
         List<Outcome> outcomes = study.runTrials(Integer.parseInt(arguments[4]));
@@ -110,7 +115,7 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         var verified = new VerifiedLoop(fleet, deviceCount, seed);
         runTimeline(verified.loop, verified.region);
         verified.loop.runUntil(RUN_SECONDS);
-        return verified.verifyEvents(intervalSeconds, MeterSettings.EXACT);
+        return verified.verifyEvents(intervalSeconds);
     }
 
     private void runTimeline(ClosedLoop loop, LoopRegion region) {
@@ -153,6 +158,14 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
                 loop.submitEvent(prepareEvent(loop, "E2", 300, 440, 1130)
                         .setPriority(90)
                         .setScope(EventScope.newBuilder().addFeeders("f0")));
+            }
+            case FIELD_HOLD -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 80, 70, 3670));
+                loop.runUntil(1270);
+                loop.amendTarget("E1", 160.0 * deviceCount);
+                loop.runUntil(2470);
+                loop.amendTarget("E1", 100.0 * deviceCount);
+                loop.runUntil(4200);
             }
             case LATE_DEVICES -> {
                 List<LoopDevice> lateDevices = region.devices.subList(0, deviceCount / 2);

@@ -19,7 +19,6 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.appliance.ApplianceModel;
-import io.gridshed.simulator.appliance.MeterSettings;
 import io.gridshed.simulator.fleet.truth.MeteredAppliance;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 import io.gridshed.simulator.history.TruthRecord;
@@ -50,8 +49,7 @@ final class VerifiedLoop {
     final ClosedLoop loop;
     final LoopRegion region;
     private final long originMillis;
-    private final LoopFleet fleet;
-    private final long seed;
+    private final ApplianceModel model;
 
     /** For each device, the curtailment in force from each time on. */
     private final List<NavigableMap<Long, Optional<DesiredState>>> timelines = new ArrayList<>();
@@ -60,8 +58,7 @@ final class VerifiedLoop {
         loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, seed);
         region = loop.regions.values().iterator().next();
         originMillis = loop.getNowMillis();
-        this.fleet = fleet;
-        this.seed = seed;
+        model = fleet.createModel(seed, originMillis);
         region.devices.forEach(_ -> timelines.add(new TreeMap<>()));
         region.state.addListener(new RegionListener() {
             @Override
@@ -72,12 +69,10 @@ final class VerifiedLoop {
     }
 
     /** Returns a comparison for each event, in the order of their identifiers. */
-    List<Comparison> verifyEvents(int intervalSeconds, MeterSettings meters) {
-        var model = new ApplianceModel(
-                fleet.loadModel(), fleet.deviceTypes(), fleet.behavior(), meters, null, seed, originMillis);
+    List<Comparison> verifyEvents(int intervalSeconds) {
         var ledgers = new ShedLedgers();
         var readings = new InMemoryReadings(IntStream.range(0, timelines.size())
-                .mapToObj(index -> replayDevice(model, index, intervalSeconds, ledgers))
+                .mapToObj(index -> replayDevice(index, intervalSeconds, ledgers))
                 .toList());
         return region.state.getEvents().stream()
                 .map(RegionEvent::getEventId)
@@ -103,8 +98,7 @@ final class VerifiedLoop {
     }
 
     /** Returns readings whose offsets count from the origin. */
-    private DeviceReadings replayDevice(
-            ApplianceModel model, int deviceIndex, int intervalSeconds, ShedLedgers ledgers) {
+    private DeviceReadings replayDevice(int deviceIndex, int intervalSeconds, ShedLedgers ledgers) {
         DeviceType type = region.state.getRegistry().getDeviceType(deviceIndex);
         Appliance appliance = model.createAppliance(deviceIndex, type, region.name);
         var meter = new MeteredAppliance(appliance);
