@@ -97,7 +97,7 @@ class ReadingsCommandTest {
         CLOSER.register(CenterNode.startNode(center));
 
         String devices =
-                "device_id,region,device_type,rated_kw\n" + "abcdefghijk".replaceAll(".", "$0,north,battery,5\n");
+                "device_id,region,device_type,rated_kw\n" + "abcdefghijk".replaceAll("[a-z]", "$0,north,battery,5\n");
         Run enrollment = await().atMost(Duration.ofMinutes(2))
                 .until(() -> sendFile(devices, "device", "import"), run -> run.exitStatus() != ExitStatus.PENDING);
         assertThat(enrollment.exitStatus()).as(enrollment.output()).isZero();

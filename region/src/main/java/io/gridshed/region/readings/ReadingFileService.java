@@ -48,18 +48,20 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     @Override
     public void storeReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        RpcResponses.sendResponse(observer, () -> {
-            List<FileRun> runs = resolveRuns(request);
-            FileComparison comparison = compareRuns(request, runs);
-            if (request.hasCorrection()) {
-                appendCorrection(request, runs);
-            } else {
-                comparison
-                        .getImportedBatches()
-                        .forEach(batch -> sink.submitWithoutDelay(batch).join());
-            }
-            return comparison.getReply();
-        });
+        RpcResponses.sendResponse(observer, () -> storeBatch(request));
+    }
+
+    ReadingFileReply storeBatch(ReadingFileBatch request) {
+        List<FileRun> runs = resolveRuns(request);
+        FileComparison comparison = compareRuns(request, runs);
+        if (request.hasCorrection()) {
+            appendCorrection(request, runs);
+        } else {
+            comparison
+                    .getImportedBatches()
+                    .forEach(batch -> sink.submitWithoutDelay(batch).join());
+        }
+        return comparison.getReply();
     }
 
     private FileComparison compareRuns(ReadingFileBatch request, List<FileRun> runs) {

@@ -5,6 +5,7 @@ import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
 import static io.gridshed.region.readings.TestBatches.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.api.readings.proto.ReadingFileBatch;
@@ -18,11 +19,9 @@ import io.gridshed.region.control.ControlMessages;
 import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
-import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,37 +98,20 @@ class StoredHistoryTest {
 
     @Test
     void correctsBeyondRetentionOnlyWhatAResultKeeps() {
-        assertThat(correctReading(PINNED_INTERVAL - 1).exceptionNow())
-                .hasMessageContaining("older than retention_days");
-        assertThat(correctReading(PINNED_INTERVAL).join().getCountedCount()).isOne();
+        assertThatThrownBy(() -> correctReading(PINNED_INTERVAL - 1)).hasMessageContaining("older than retention_days");
+        assertThat(correctReading(PINNED_INTERVAL).getCountedCount()).isOne();
 
         var query = new ReadingQuery(
                 log.readBarrier().join(), 0, 1, toMillis(PINNED_INTERVAL), toMillis(PINNED_INTERVAL + 1));
         assertThat(readings.readBlock(query).getEnergyWattHours(0, 0)).isEqualTo(77);
     }
 
-    private CompletableFuture<ReadingFileReply> correctReading(int interval) {
+    private ReadingFileReply correctReading(int interval) {
         var request = ReadingFileBatch.newBuilder()
                 .setCorrection(CorrectionRecord.newBuilder().setRequestId("r" + interval));
         request.addRunsBuilder()
                 .setDeviceId("d0")
                 .setChunk(ByteString.copyFrom(createChunk(interval, 77).getEncoded()));
-        var reply = new CompletableFuture<ReadingFileReply>();
-        new ReadingFileService(control, validator, sink, log, readings)
-                .storeReadings(request.build(), new StreamObserver<>() {
-                    @Override
-                    public void onNext(ReadingFileReply value) {
-                        reply.complete(value);
-                    }
-
-                    @Override
-                    public void onError(Throwable error) {
-                        reply.completeExceptionally(error);
-                    }
-
-                    @Override
-                    public void onCompleted() {}
-                });
-        return reply;
+        return new ReadingFileService(control, validator, sink, log, readings).storeBatch(request.build());
     }
 }
