@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
@@ -70,7 +71,8 @@ final class LocalActionMerger {
                 action.getRemoveRestrictions()
                         .getRestrictionIdsList()
                         .forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
-            case RECORDED_ACTION, ACTION_NOT_SET -> {}
+            case NARROW_RESTRICTION_ID -> restrictions.narrowRestriction(region, Restriction.newBuilder().setRestrictionId(action.getNarrowRestrictionId()).addAllDeviceIds(record.getDeviceIdsList()).addAllHomeIds(record.getHomeIdsList()).build());
+case RECORDED_ACTION, ACTION_NOT_SET -> {}
         }
     }
 

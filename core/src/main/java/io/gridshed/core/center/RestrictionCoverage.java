@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.IdLists;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.RestrictionRecord;
@@ -121,7 +123,19 @@ final class RestrictionCoverage {
         leaversById.forEach(this::retainDevices);
     }
 
-    void retainDevices(String restrictionId, RoaringBitmap devices) {
+    /** Takes the devices and homes of {@code uncovered} out of its restriction, and returns what remains. */
+Restriction narrowRecord(Restriction uncovered) {
+RestrictionRecord record = requireNonNull(records.get(uncovered.getRestrictionId()));
+Restriction whole = record.getRestriction();
+Restriction remaining = whole.toBuilder()
+.clearDeviceIds().addAllDeviceIds(IdLists.subtractIds(whole.getDeviceIdsList(), uncovered.getDeviceIdsList()))
+.clearHomeIds().addAllHomeIds(IdLists.subtractIds(whole.getHomeIdsList(), uncovered.getHomeIdsList())).build();
+RoaringBitmap retained = RoaringBitmap.andNot(Bitmaps.decodeBitmap(record.getRetainedDevices()), directory.findDevices(uncovered.getDeviceIdsList()));
+putRecord(record.toBuilder().setRestriction(remaining).setRetainedDevices(Bitmaps.encodeBitmap(retained)).mergeNarrowing(uncovered).build());
+return remaining;
+}
+
+void retainDevices(String restrictionId, RoaringBitmap devices) {
         RestrictionRecord record = records.get(restrictionId);
         if (record != null && !record.getIsRemoved() && !devices.isEmpty()) {
             RoaringBitmap retained = RoaringBitmap.or(devices, Bitmaps.decodeBitmap(record.getRetainedDevices()));

@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.IdLists;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.Decision;
@@ -93,8 +94,8 @@ public final class RestrictionTable {
             RestrictionRecord.Builder merged = existing.toBuilder();
             Restriction known = existing.getRestriction();
             merged.getRestrictionBuilder()
-                    .addAllDeviceIds(subtractIds(restriction.getDeviceIdsList(), known.getDeviceIdsList()))
-                    .addAllHomeIds(subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
+                    .addAllDeviceIds(IdLists.subtractIds(restriction.getDeviceIdsList(), known.getDeviceIdsList()))
+                    .addAllHomeIds(IdLists.subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
             coverage.putRecord(merged.build());
         }
         coverage.retainDevices(
@@ -150,7 +151,25 @@ public final class RestrictionTable {
                 .build();
     }
 
-    /** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
+    /** Takes out the devices and homes that {@code region} has uncovered at its own API. Every other device stays covered. */
+void narrowRestriction(String region, Restriction uncovered) {
+String restrictionId = uncovered.getRestrictionId();
+if (findRestriction(restrictionId).map(RestrictionRecord::getIsRemoved).orElse(true)) { return; }
+RoaringBitmap remainingMembers = RoaringBitmap.andNot(directory.findHomeDevices(uncovered.getHomeIdsList()), directory.findDevices(uncovered.getDeviceIdsList()));
+Restriction remaining = coverage.narrowRecord(uncovered);
+coverage.retainDevices(restrictionId, RoaringBitmap.or(remainingMembers, findUndeliveredMembers(region, remaining.getHomeIdsList())));
+RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
+if (devices.isEmpty() && remaining.getDeviceIdsCount() + remaining.getHomeIdsCount() == 0) {
+removeRestriction("", restrictionId);
+return;
+}
+for (String recipient : cells.getRegions()) {
+sendRestriction(remaining, devices, recipient, "");
+sendNarrowing(uncovered, devices, recipient);
+}
+}
+
+/** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
     void recoverRemoval(String restrictionId) {
         if (findRestriction(restrictionId).isEmpty()) {
             coverage.addRecord(RestrictionRecord.newBuilder()
@@ -170,7 +189,9 @@ public final class RestrictionTable {
                 removals.addRestrictionIds(restrictionId);
                 continue;
             }
-            sendRestriction(record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, "");
+            RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
+sendRestriction(record.getRestriction(), devices, region, "");
+if (record.hasNarrowing()) { sendNarrowing(record.getNarrowing(), devices, region); }
         }
         if (removals.getRestrictionIdsCount() > 0) {
             outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
@@ -229,7 +250,14 @@ public final class RestrictionTable {
         }
     }
 
-    /** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
+    /** Also names the present devices of the homes, which the region may have covered before it gets this item. */
+private void sendNarrowing(Restriction uncovered, RoaringBitmap coveredDevices, String region) {
+RoaringBitmap devices = RoaringBitmap.or(directory.findDevices(uncovered.getDeviceIdsList()), directory.findHomeDevices(uncovered.getHomeIdsList()));
+devices.andNot(coveredDevices);
+outbox.addChange(region, "", RegistryChange.newBuilder().setNarrowRestriction(uncovered.toBuilder().clearDeviceIds().addAllDeviceIds(directory.listDeviceIds(devices))));
+}
+
+/** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
     private RoaringBitmap findUndeliveredMembers(String region, List<String> homeIds) {
         Set<String> homes = ImmutableSet.copyOf(homeIds);
         return homes.isEmpty()
@@ -252,7 +280,5 @@ public final class RestrictionTable {
         return entryVersion.getAsInt() > 1 || !directory.isRemoved(index);
     }
 
-    private static Set<String> subtractIds(List<String> ids, List<String> excludedIds) {
-        return Sets.difference(ImmutableSet.copyOf(ids), ImmutableSet.copyOf(excludedIds));
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.device.IdLists;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
@@ -96,10 +97,10 @@ final class RestrictionStore {
         Restriction merged = previous.restriction().toBuilder()
                 .clearDeviceIds()
                 .clearHomeIds()
-                .addAllHomeIds(uniteIds(previous.restriction().getHomeIdsList(), added.getHomeIdsList()))
+                .addAllHomeIds(IdLists.uniteIds(previous.restriction().getHomeIdsList(), added.getHomeIdsList()))
                 .clearUnownedDeviceIds()
                 .addAllUnownedDeviceIds(
-                        uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
+                        IdLists.uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
                 .build();
         indexLists(added);
         restrictions.put(
@@ -129,7 +130,19 @@ final class RestrictionStore {
                 addRestriction(requireNonNull(restrictions.get(id)).getSummary(), covered));
     }
 
-    /** Removes restrictions for good, also those that have not arrived yet. */
+    /** Takes {@code devices}, and the lists of {@code removed}, out of the restriction with its identifier. */
+void narrowRestriction(Restriction removed, RoaringBitmap devices) {
+restrictions.computeIfPresent(removed.getRestrictionId(), (_, active) -> {
+Restriction stored = active.restriction();
+return new ActiveRestriction(stored.toBuilder()
+.clearHomeIds().addAllHomeIds(IdLists.subtractIds(stored.getHomeIdsList(), removed.getHomeIdsList()))
+.clearUnownedDeviceIds().addAllUnownedDeviceIds(IdLists.subtractIds(stored.getUnownedDeviceIdsList(), removed.getDeviceIdsList())).build(),
+RoaringBitmap.andNot(active.devices(), devices));
+});
+areIndexesStale = true;
+}
+
+/** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
         removedIds.addAll(restrictionIds);
         restrictionIds.forEach(restrictions::remove);
@@ -211,9 +224,7 @@ final class RestrictionStore {
                 .forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
     }
 
-    private static Set<String> uniteIds(List<String> first, List<String> second) {
-        return ImmutableSet.<String>builder().addAll(first).addAll(second).build();
-    }
+    
 
     private static long getEndMillis(Restriction restriction) {
         return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();

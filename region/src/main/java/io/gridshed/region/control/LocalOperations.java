@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import org.roaringbitmap.RoaringBitmap;
 import com.google.common.base.Strings;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.format.InvalidInputException;
@@ -85,13 +86,14 @@ public final class LocalOperations {
         return createResponse(action, null, null, restriction.getRestrictionId());
     }
 
-    OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
+    /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */
+OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
         control.startReadBarrier().join();
-        if (isNewRequest(action) && state.findRestrictedDevices(exemptionId).isEmpty()) {
+        if (isNewRequest(action) && state.findRestrictedDevices(exemptionId).map(RoaringBitmap::isEmpty).orElse(true)) {
             throw createNotFound("exemption_id", exemptionId);
         }
         commitAction(
-                action.setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(exemptionId)));
+                action.setNarrowRestrictionId(exemptionId));
         return createResponse(action, null, null, exemptionId);
     }
 
