@@ -258,9 +258,18 @@ final class CenterRecovery {
                         .mergeFrom(restriction));
         for (Restriction.Builder restriction : unions.values()) {
             if (restrictions.findRestriction(restriction.getRestrictionId()).isPresent()) {
-                Set<String> uncoveredIds = Set.copyOf(restrictions.findRestriction(restriction.getRestrictionId()).orElseThrow().getNarrowing().getDeviceIdsList());
-// An earlier owner's transfer record still has a restriction that a later owner has removed.
-restrictions.extendRestriction(restriction.getRestrictionId(), restriction.getDeviceIdsList().stream().filter(deviceId -> !uncoveredIds.contains(deviceId) || isCoveredByOwner(restriction.getRestrictionId(), deviceId, cells)).toList());
+                Set<String> uncoveredIds = Set.copyOf(restrictions
+                        .findRestriction(restriction.getRestrictionId())
+                        .orElseThrow()
+                        .getNarrowing()
+                        .getDeviceIdsList());
+                // An earlier owner's transfer record still has a restriction that a later owner has removed.
+                restrictions.extendRestriction(
+                        restriction.getRestrictionId(),
+                        restriction.getDeviceIdsList().stream()
+                                .filter(deviceId -> !uncoveredIds.contains(deviceId)
+                                        || isCoveredByOwner(restriction.getRestrictionId(), deviceId, cells))
+                                .toList());
                 continue;
             }
             Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
@@ -284,10 +293,14 @@ restrictions.extendRestriction(restriction.getRestrictionId(), restriction.getDe
     }
 
     private static boolean isCoveredByOwner(String restrictionId, String deviceId, List<Cell> cells) {
-return cells.stream().map(Cell::state).anyMatch(state -> state.findRestrictedDevices(restrictionId).filter(devices -> devices.contains(state.getRegistry().findDeviceIndex(deviceId))).isPresent());
-}
+        return cells.stream()
+                .map(Cell::state)
+                .anyMatch(state -> state.findRestrictedDevices(restrictionId)
+                        .filter(devices -> devices.contains(state.getRegistry().findDeviceIndex(deviceId)))
+                        .isPresent());
+    }
 
-/** Streams a stored restriction with its devices, or those that a released device took along. */
+    /** Streams a stored restriction with its devices, or those that a released device took along. */
     private static Stream<Restriction> streamRestrictions(SnapshotPart part, DeviceRegistry registry) {
         if (part.hasRestriction()) {
             Restriction.Builder restriction = part.getRestriction().getRestriction().toBuilder();

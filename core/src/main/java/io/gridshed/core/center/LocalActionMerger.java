@@ -1,11 +1,11 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.Restriction;
 
 /** Merges the actions that operators took at a region's own API, each once and in order. */
 final class LocalActionMerger {
@@ -71,8 +71,15 @@ final class LocalActionMerger {
                 action.getRemoveRestrictions()
                         .getRestrictionIdsList()
                         .forEach(restrictionId -> restrictions.removeRestriction("", restrictionId));
-            case NARROW_RESTRICTION_ID -> restrictions.narrowRestriction(region, Restriction.newBuilder().setRestrictionId(action.getNarrowRestrictionId()).addAllDeviceIds(record.getDeviceIdsList()).addAllHomeIds(record.getHomeIdsList()).build());
-case RECORDED_ACTION, ACTION_NOT_SET -> {}
+            case NARROW_RESTRICTION_ID ->
+                restrictions.narrowRestriction(
+                        region,
+                        Restriction.newBuilder()
+                                .setRestrictionId(action.getNarrowRestrictionId())
+                                .addAllDeviceIds(record.getDeviceIdsList())
+                                .addAllHomeIds(record.getHomeIdsList())
+                                .build());
+            case RECORDED_ACTION, ACTION_NOT_SET -> {}
         }
     }
 

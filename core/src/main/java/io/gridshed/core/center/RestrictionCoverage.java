@@ -1,10 +1,11 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.IdLists;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.device.IdLists;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
@@ -124,18 +125,26 @@ final class RestrictionCoverage {
     }
 
     /** Takes the devices and homes of {@code uncovered} out of its restriction, and returns what remains. */
-Restriction narrowRecord(Restriction uncovered) {
-RestrictionRecord record = requireNonNull(records.get(uncovered.getRestrictionId()));
-Restriction whole = record.getRestriction();
-Restriction remaining = whole.toBuilder()
-.clearDeviceIds().addAllDeviceIds(IdLists.subtractIds(whole.getDeviceIdsList(), uncovered.getDeviceIdsList()))
-.clearHomeIds().addAllHomeIds(IdLists.subtractIds(whole.getHomeIdsList(), uncovered.getHomeIdsList())).build();
-RoaringBitmap retained = RoaringBitmap.andNot(Bitmaps.decodeBitmap(record.getRetainedDevices()), directory.findDevices(uncovered.getDeviceIdsList()));
-putRecord(record.toBuilder().setRestriction(remaining).setRetainedDevices(Bitmaps.encodeBitmap(retained)).mergeNarrowing(uncovered).build());
-return remaining;
-}
+    Restriction narrowRecord(Restriction uncovered) {
+        RestrictionRecord record = requireNonNull(records.get(uncovered.getRestrictionId()));
+        Restriction whole = record.getRestriction();
+        Restriction remaining = whole.toBuilder()
+                .clearDeviceIds()
+                .addAllDeviceIds(IdLists.subtractIds(whole.getDeviceIdsList(), uncovered.getDeviceIdsList()))
+                .clearHomeIds()
+                .addAllHomeIds(IdLists.subtractIds(whole.getHomeIdsList(), uncovered.getHomeIdsList()))
+                .build();
+        RoaringBitmap retained = RoaringBitmap.andNot(
+                Bitmaps.decodeBitmap(record.getRetainedDevices()), directory.findDevices(uncovered.getDeviceIdsList()));
+        putRecord(record.toBuilder()
+                .setRestriction(remaining)
+                .setRetainedDevices(Bitmaps.encodeBitmap(retained))
+                .mergeNarrowing(uncovered)
+                .build());
+        return remaining;
+    }
 
-void retainDevices(String restrictionId, RoaringBitmap devices) {
+    void retainDevices(String restrictionId, RoaringBitmap devices) {
         RestrictionRecord record = records.get(restrictionId);
         if (record != null && !record.getIsRemoved() && !devices.isEmpty()) {
             RoaringBitmap retained = RoaringBitmap.or(devices, Bitmaps.decodeBitmap(record.getRetainedDevices()));

@@ -1,12 +1,11 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.IdLists;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.IdLists;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -152,24 +151,30 @@ public final class RestrictionTable {
     }
 
     /** Takes out the devices and homes that {@code region} has uncovered at its own API. Every other device stays covered. */
-void narrowRestriction(String region, Restriction uncovered) {
-String restrictionId = uncovered.getRestrictionId();
-if (findRestriction(restrictionId).map(RestrictionRecord::getIsRemoved).orElse(true)) { return; }
-RoaringBitmap remainingMembers = RoaringBitmap.andNot(directory.findHomeDevices(uncovered.getHomeIdsList()), directory.findDevices(uncovered.getDeviceIdsList()));
-Restriction remaining = coverage.narrowRecord(uncovered);
-coverage.retainDevices(restrictionId, RoaringBitmap.or(remainingMembers, findUndeliveredMembers(region, remaining.getHomeIdsList())));
-RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
-if (devices.isEmpty() && remaining.getDeviceIdsCount() + remaining.getHomeIdsCount() == 0) {
-removeRestriction("", restrictionId);
-return;
-}
-for (String recipient : cells.getRegions()) {
-sendRestriction(remaining, devices, recipient, "");
-sendNarrowing(uncovered, devices, recipient);
-}
-}
+    void narrowRestriction(String region, Restriction uncovered) {
+        String restrictionId = uncovered.getRestrictionId();
+        if (findRestriction(restrictionId).map(RestrictionRecord::getIsRemoved).orElse(true)) {
+            return;
+        }
+        RoaringBitmap remainingMembers = RoaringBitmap.andNot(
+                directory.findHomeDevices(uncovered.getHomeIdsList()),
+                directory.findDevices(uncovered.getDeviceIdsList()));
+        Restriction remaining = coverage.narrowRecord(uncovered);
+        coverage.retainDevices(
+                restrictionId,
+                RoaringBitmap.or(remainingMembers, findUndeliveredMembers(region, remaining.getHomeIdsList())));
+        RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
+        if (devices.isEmpty() && remaining.getDeviceIdsCount() + remaining.getHomeIdsCount() == 0) {
+            removeRestriction("", restrictionId);
+            return;
+        }
+        for (String recipient : cells.getRegions()) {
+            sendRestriction(remaining, devices, recipient, "");
+            sendNarrowing(uncovered, devices, recipient);
+        }
+    }
 
-/** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
+    /** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
     void recoverRemoval(String restrictionId) {
         if (findRestriction(restrictionId).isEmpty()) {
             coverage.addRecord(RestrictionRecord.newBuilder()
@@ -190,8 +195,10 @@ sendNarrowing(uncovered, devices, recipient);
                 continue;
             }
             RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
-sendRestriction(record.getRestriction(), devices, region, "");
-if (record.hasNarrowing()) { sendNarrowing(record.getNarrowing(), devices, region); }
+            sendRestriction(record.getRestriction(), devices, region, "");
+            if (record.hasNarrowing()) {
+                sendNarrowing(record.getNarrowing(), devices, region);
+            }
         }
         if (removals.getRestrictionIdsCount() > 0) {
             outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
@@ -251,13 +258,21 @@ if (record.hasNarrowing()) { sendNarrowing(record.getNarrowing(), devices, regio
     }
 
     /** Also names the present devices of the homes, which the region may have covered before it gets this item. */
-private void sendNarrowing(Restriction uncovered, RoaringBitmap coveredDevices, String region) {
-RoaringBitmap devices = RoaringBitmap.or(directory.findDevices(uncovered.getDeviceIdsList()), directory.findHomeDevices(uncovered.getHomeIdsList()));
-devices.andNot(coveredDevices);
-outbox.addChange(region, "", RegistryChange.newBuilder().setNarrowRestriction(uncovered.toBuilder().clearDeviceIds().addAllDeviceIds(directory.listDeviceIds(devices))));
-}
+    private void sendNarrowing(Restriction uncovered, RoaringBitmap coveredDevices, String region) {
+        RoaringBitmap devices = RoaringBitmap.or(
+                directory.findDevices(uncovered.getDeviceIdsList()),
+                directory.findHomeDevices(uncovered.getHomeIdsList()));
+        devices.andNot(coveredDevices);
+        outbox.addChange(
+                region,
+                "",
+                RegistryChange.newBuilder()
+                        .setNarrowRestriction(uncovered.toBuilder()
+                                .clearDeviceIds()
+                                .addAllDeviceIds(directory.listDeviceIds(devices))));
+    }
 
-/** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
+    /** Returns the devices that an unconfirmed change puts into one of {@code homeIds} in {@code region}. */
     private RoaringBitmap findUndeliveredMembers(String region, List<String> homeIds) {
         Set<String> homes = ImmutableSet.copyOf(homeIds);
         return homes.isEmpty()
@@ -279,6 +294,4 @@ outbox.addChange(region, "", RegistryChange.newBuilder().setNarrowRestriction(un
     private boolean isSentToRegion(int index) {
         return entryVersion.getAsInt() > 1 || !directory.isRemoved(index);
     }
-
-    
 }

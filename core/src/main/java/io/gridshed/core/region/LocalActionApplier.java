@@ -1,6 +1,5 @@
 package io.gridshed.core.region;
 
-import java.util.HashSet;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
@@ -10,6 +9,7 @@ import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -55,8 +55,11 @@ final class LocalActionApplier {
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         action.getRemoveRestrictions().getRestrictionIdsList());
-            case NARROW_RESTRICTION_ID -> data.restrictions.findRestriction(action.getNarrowRestrictionId()).ifPresent(active -> uncoverOwnedDevices(active, record));
-case RECORDED_ACTION -> {}
+            case NARROW_RESTRICTION_ID ->
+                data.restrictions
+                        .findRestriction(action.getNarrowRestrictionId())
+                        .ifPresent(active -> uncoverOwnedDevices(active, record));
+            case RECORDED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         return data.auditLog.appendRecord(record);
@@ -73,17 +76,22 @@ case RECORDED_ACTION -> {}
     }
 
     /** Leaves the restriction in force for the homes and devices that this region does not have, but may get. */
-private void uncoverOwnedDevices(RestrictionStore.ActiveRestriction active, LocalAuditRecord.Builder record) {
-Set<String> homeIds = new HashSet<>();
-for (int deviceIndex : active.devices()) {
-record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
-homeIds.add(data.registry.getHomeId(deviceIndex));
-}
-active.restriction().getHomeIdsList().stream().filter(homeIds::contains).forEach(record::addHomeIds);
-data.restrictions.narrowRestriction(active.getSummary().toBuilder().addAllDeviceIds(record.getDeviceIdsList()).addAllHomeIds(record.getHomeIdsList()).build(), active.devices());
-}
+    private void uncoverOwnedDevices(RestrictionStore.ActiveRestriction active, LocalAuditRecord.Builder record) {
+        Set<String> homeIds = new HashSet<>();
+        for (int deviceIndex : active.devices()) {
+            record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
+            homeIds.add(data.registry.getHomeId(deviceIndex));
+        }
+        active.restriction().getHomeIdsList().stream().filter(homeIds::contains).forEach(record::addHomeIds);
+        data.restrictions.narrowRestriction(
+                active.getSummary().toBuilder()
+                        .addAllDeviceIds(record.getDeviceIdsList())
+                        .addAllHomeIds(record.getHomeIdsList())
+                        .build(),
+                active.devices());
+    }
 
-/** Returns {@code cancel} with the identifiers of all events that it concerned. */
+    /** Returns {@code cancel} with the identifiers of all events that it concerned. */
     private LocalCancel cancelEvents(LocalCancel cancel) {
         Set<String> eventIds = new LinkedHashSet<>();
         cancel.getEventIdsList().forEach(eventId -> eventIds.addAll(data.events.listWithReplacementIds(eventId)));

@@ -95,8 +95,11 @@ final class RegistryChangeApplier {
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         change.getRemoveRestrictions().getRestrictionIdsList());
-            case NARROW_RESTRICTION -> data.restrictions.narrowRestriction(change.getNarrowRestriction(), data.findOwnedDevices(change.getNarrowRestriction().getDeviceIdsList(), _ -> {}));
-case REVOKE_TOKENS ->
+            case NARROW_RESTRICTION ->
+                data.restrictions.narrowRestriction(
+                        change.getNarrowRestriction(),
+                        data.findOwnedDevices(change.getNarrowRestriction().getDeviceIdsList(), _ -> {}));
+            case REVOKE_TOKENS ->
                 data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
             case BATCH, CHANGE_NOT_SET ->
                 throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");

@@ -1,15 +1,14 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.IdLists;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.IdLists;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -99,8 +98,8 @@ final class RestrictionStore {
                 .clearHomeIds()
                 .addAllHomeIds(IdLists.uniteIds(previous.restriction().getHomeIdsList(), added.getHomeIdsList()))
                 .clearUnownedDeviceIds()
-                .addAllUnownedDeviceIds(
-                        IdLists.uniteIds(previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
+                .addAllUnownedDeviceIds(IdLists.uniteIds(
+                        previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
                 .build();
         indexLists(added);
         restrictions.put(
@@ -131,18 +130,23 @@ final class RestrictionStore {
     }
 
     /** Takes {@code devices}, and the lists of {@code removed}, out of the restriction with its identifier. */
-void narrowRestriction(Restriction removed, RoaringBitmap devices) {
-restrictions.computeIfPresent(removed.getRestrictionId(), (_, active) -> {
-Restriction stored = active.restriction();
-return new ActiveRestriction(stored.toBuilder()
-.clearHomeIds().addAllHomeIds(IdLists.subtractIds(stored.getHomeIdsList(), removed.getHomeIdsList()))
-.clearUnownedDeviceIds().addAllUnownedDeviceIds(IdLists.subtractIds(stored.getUnownedDeviceIdsList(), removed.getDeviceIdsList())).build(),
-RoaringBitmap.andNot(active.devices(), devices));
-});
-areIndexesStale = true;
-}
+    void narrowRestriction(Restriction removed, RoaringBitmap devices) {
+        restrictions.computeIfPresent(removed.getRestrictionId(), (_, active) -> {
+            Restriction stored = active.restriction();
+            return new ActiveRestriction(
+                    stored.toBuilder()
+                            .clearHomeIds()
+                            .addAllHomeIds(IdLists.subtractIds(stored.getHomeIdsList(), removed.getHomeIdsList()))
+                            .clearUnownedDeviceIds()
+                            .addAllUnownedDeviceIds(
+                                    IdLists.subtractIds(stored.getUnownedDeviceIdsList(), removed.getDeviceIdsList()))
+                            .build(),
+                    RoaringBitmap.andNot(active.devices(), devices));
+        });
+        areIndexesStale = true;
+    }
 
-/** Removes restrictions for good, also those that have not arrived yet. */
+    /** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
         removedIds.addAll(restrictionIds);
         restrictionIds.forEach(restrictions::remove);
@@ -223,8 +227,6 @@ areIndexesStale = true;
                 .getUnownedDeviceIdsList()
                 .forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
     }
-
-    
 
     private static long getEndMillis(Restriction restriction) {
         return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();

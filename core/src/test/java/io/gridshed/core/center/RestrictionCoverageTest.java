@@ -1,16 +1,16 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.region.proto.SnapshotPart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,41 +131,44 @@ class RestrictionCoverageTest {
     }
 
     @Test
-void keepsOtherRegionsCoveredAfterARemovalAtOneRegion() {
-center.importDevices("north", "h1", "n1");
-center.importDevices("south", "h1", "s1");
-center.importDevices("south", "h2", "s2");
-addRestriction(Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1").addHomeIds("h2"));
-center.deliverAllItems();
-List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+    void keepsOtherRegionsCoveredAfterARemovalAtOneRegion() {
+        center.importDevices("north", "h1", "n1");
+        center.importDevices("south", "h1", "s1");
+        center.importDevices("south", "h2", "s2");
+        addRestriction(
+                Restriction.newBuilder().setRestrictionId("x1").addHomeIds("h1").addHomeIds("h2"));
+        center.deliverAllItems();
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
 
-center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("x1"));
-assertThat(center.isExempt("north", "n1")).isFalse();
-center.importDevices("north", "h2", "n2");
-releaseDevice("s1", "north");
-center.deliverAllItems();
-center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell("north", backup)));
-center.sendEpoch("north");
-center.rebuildCell("south");
+        center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("x1"));
+        assertThat(center.isExempt("north", "n1")).isFalse();
+        center.importDevices("north", "h2", "n2");
+        releaseDevice("s1", "north");
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell("north", backup)));
+        center.sendEpoch("north");
+        center.rebuildCell("south");
 
-assertThat(center.isExempt("north", "n1")).isFalse();
-assertThat(List.of("s1", "n2")).allMatch(deviceId -> center.isExempt("north", deviceId));
-assertThat(center.isExempt("south", "s2")).isTrue();
-}
+        assertThat(center.isExempt("north", "n1")).isFalse();
+        assertThat(List.of("s1", "n2")).allMatch(deviceId -> center.isExempt("north", deviceId));
+        assertThat(center.isExempt("south", "s2")).isTrue();
+    }
 
-@Test
-void removesARestrictionWhoseOnlyRegionHasRemovedIt() {
-center.importDevices("north", "h1", "n1");
-exemptHome("x1", "h1");
-center.deliverAllItems();
+    @Test
+    void removesARestrictionWhoseOnlyRegionHasRemovedIt() {
+        center.importDevices("north", "h1", "n1");
+        exemptHome("x1", "h1");
+        center.deliverAllItems();
 
-center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("x1"));
-center.mergeLocalActions("north");
+        center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("x1"));
+        center.mergeLocalActions("north");
 
-assertThat(center.state.getRestrictions().listRestrictions()).singleElement().matches(RestrictionRecord::getIsRemoved);
-}
+        assertThat(center.state.getRestrictions().listRestrictions())
+                .singleElement()
+                .matches(RestrictionRecord::getIsRemoved);
+    }
 
-@Property(seed = "1", tries = 500)
+    @Property(seed = "1", tries = 500)
     void exemptsExactlyTheDevicesThatASequentialModelExempts(@ForAll long seed) {
         new RestrictionCoverageTest().compareWithModel(new Random(seed));
     }

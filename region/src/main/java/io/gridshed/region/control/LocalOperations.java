@@ -1,6 +1,5 @@
 package io.gridshed.region.control;
 
-import org.roaringbitmap.RoaringBitmap;
 import com.google.common.base.Strings;
 import io.gridshed.api.auth.Role;
 import io.gridshed.api.format.InvalidInputException;
@@ -29,10 +28,10 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RecordedAction;
 import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -43,6 +42,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What operators can do at a region without the center. Every method blocks.
@@ -81,19 +81,30 @@ public final class LocalOperations {
         if (isNewRequest(action)) {
             checkExemption(request);
         }
-        Restriction restriction = RegionViews.createRestriction(region, action.getRequestId(), request);
+        // A rebuilt cell has forgotten the idempotency keys of its predecessor, but not the identifiers that were
+        // removed.
+        Restriction.Builder restriction = RegionViews.createRestriction(
+                region + " " + state.getHeader().getCellId(), action.getRequestId(), request)
+                .toBuilder();
+        state.findAuditRecord(action.getRequestId())
+                .map(LocalAuditRecord::getAction)
+                .filter(LocalAction::hasAddRestriction)
+                .ifPresent(first ->
+                        restriction.setRestrictionId(first.getAddRestriction().getRestrictionId()));
         commitAction(action.setAddRestriction(restriction));
         return createResponse(action, null, null, restriction.getRestrictionId());
     }
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */
-OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
+    OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
         control.startReadBarrier().join();
-        if (isNewRequest(action) && state.findRestrictedDevices(exemptionId).map(RoaringBitmap::isEmpty).orElse(true)) {
+        if (isNewRequest(action)
+                && state.findRestrictedDevices(exemptionId)
+                        .map(RoaringBitmap::isEmpty)
+                        .orElse(true)) {
             throw createNotFound("exemption_id", exemptionId);
         }
-        commitAction(
-                action.setNarrowRestrictionId(exemptionId));
+        commitAction(action.setNarrowRestrictionId(exemptionId));
         return createResponse(action, null, null, exemptionId);
     }
 

@@ -1,0 +1,68 @@
+package io.gridshed.region.control;
+
+import static io.gridshed.region.control.ControlMessages.createEnrollment;
+import static io.gridshed.region.control.ControlMessages.createEpochChange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.RemoveRestrictions;
+import io.gridshed.replication.InMemoryLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LocalExemptionKeyTest {
+    private final ManualTimeSource time = new ManualTimeSource();
+    private final RegionClock clock = time.createConfirmedClock(1);
+    private final DeviceObservations observations = new DeviceObservations();
+
+    @Test
+    void appliesAnExemptionUnderAKeyThatThePreviousCellUsedForARemovedOne() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        String removedId = exemptDevice(createCell("first-cell"), "d0");
+        ControlLog rebuilt = createCell("second-cell");
+        rebuilt.applyRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(3)
+                        .setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds(removedId))
+                        .build())
+                .join();
+
+        String exemptionId = exemptDevice(rebuilt, "d1");
+
+        assertThat(rebuilt.getState().getExemptDevices()).containsExactly(1);
+        assertThat(exemptDevice(rebuilt, "d1")).isEqualTo(exemptionId);
+    }
+
+    private ControlLog createCell(String cellId) {
+        var state = new RegionStateMachine();
+        var control = new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
+        control.initializeCell(cellId).join();
+        control.applyRegistryChange(createEpochChange(cellId)).join();
+        control.applyRegistryChange(createEnrollment(2, 2)).join();
+        return control;
+    }
+
+    private String exemptDevice(ControlLog control, String deviceId) {
+        var operations = new LocalOperations("north", control, new StatusReader("north-1", control, observations));
+        CompletableFuture<OperationResponse> response = CompletableFuture.supplyAsync(
+                () -> operations.addExemption(
+                        LocalAction.newBuilder().setRequestId("key"),
+                        ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")),
+                Thread::startVirtualThread);
+        await().until(() -> {
+            time.advanceTime(Duration.ofMillis(400));
+            control.runMaintenance();
+            return response.isDone();
+        });
+        return response.join().exemptionId();
+    }
+}
