@@ -12,7 +12,7 @@ test("sends a change at once while reads occupy their four connections", async (
   const api = new ApiClient("token", () => {});
   const reads = Array.from({ length: 10 }, () => api.readJson("read"));
 
-  assert.equal(await api.sendChange("POST", "cancel", {}, "key"), "cancel");
+  assert.equal(await api.sendChange({ method: "POST", path: "cancel" }, "key"), "cancel");
   assert.equal(fetchMock.mock.callCount(), 5);
   finishReads();
   assert.deepEqual(await Promise.all(reads), Array(10).fill("read"));

@@ -45,18 +45,28 @@ test("sums the regions' measurements, and their margins in quadrature", () => {
   );
 });
 
-for (const [state, isComplete] of /** @type {const} */ ([
-  ["active", false],
-  ["cancelled", true],
-])) {
-  test(`drops the old measurement of a region that is ${state}, and sets isComplete=${isComplete}`, () => {
+for (const state of /** @type {const} */ (["active", "cancelled"])) {
+  test(`treats the time after the last round of a region that is ${state} as unknown`, () => {
     const regions = [createRegion("north"), createRegion("south", { state, rounds: createRounds(1, 3) })];
 
     const sample = createEventSeries(createLiveEvent({ regions })).at(-1);
 
-    assert.deepEqual([sample?.targetMw, sample?.measuredMw, sample?.isComplete], [100, 50, isComplete]);
+    assert.deepEqual([sample?.targetMw, sample?.measuredMw, sample?.isComplete], [100, 50, false]);
   });
 }
+
+test("keeps an outage unknown after the region's rounds resume", () => {
+  const rounds = [...createRounds(1, 3), ...createRounds(8, 12)];
+
+  const samples = createEventSeries(
+    createLiveEvent({ regions: [createRegion("north"), createRegion("south", { rounds })] }),
+  );
+
+  assert.deepEqual(
+    samples.flatMap((sample, index) => (sample.isComplete ? [] : [index + 1])),
+    [5, 6, 7],
+  );
+});
 
 test("drops the measurement of a cut-off region after one round interval", () => {
   const liveEvent = createLiveEvent();

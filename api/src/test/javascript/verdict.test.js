@@ -16,6 +16,17 @@ const ACTIVE_CASES = [
   ["the deficit is above 2%", { measured_mw: 97.9 }, "warning: Below target"],
   ["the deficit is above 10%", { measured_mw: 89 }, "critical: Below target"],
   ["the excess is above 2%", { measured_mw: 103 }, "warning: Above target"],
+  [
+    "sent commands will cover the deficit",
+    { measured_mw: 60, ...changeSouth({ settling_mw: 38 }) },
+    "warning: Settling",
+  ],
+  [
+    "sent commands cover too little",
+    { measured_mw: 60, ...changeSouth({ settling_mw: 25 }) },
+    "critical: Below target",
+  ],
+  ["an alarm is raised", { alarms: ["no_reported_load"] }, "critical: Target holds · alarm"],
   ["a region is cut off", { unreachable_regions: ["east"] }, "critical: Total unknown"],
   ["a region has no measurement", changeSouth({ measured_mw: undefined }), "warning: Measuring"],
   ["a region's rounds have stopped", changeSouth({ rounds: createRounds(1, 8) }), "critical: Measurement is stale"],

@@ -7,38 +7,38 @@ import { parseAddress } from "./core/navigation.js";
 import { openCancelAllDialog } from "./dialogs/cancel-events.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createDevicePage } from "./pages/device.js";
+import { createDevicesPage } from "./pages/devices.js";
 import { createEventPage } from "./pages/event.js";
 import { createEventsPage } from "./pages/events.js";
 import { createExemptionsPage } from "./pages/exemptions.js";
+import { createFaultyMetersPage } from "./pages/faulty-meters.js";
+import { createHomePage } from "./pages/home.js";
 import { createNewEventPage } from "./pages/new-event.js";
 import { createOverviewPage } from "./pages/overview.js";
 import { createProofPage } from "./pages/proof.js";
 import { createResultPage } from "./pages/result.js";
 import { createResultsPage } from "./pages/results.js";
 import { renderSignIn } from "./pages/sign-in.js";
+import { renderPageHeader } from "./views/components.js";
 import { renderShell, summarizeState } from "./views/shell.js";
 
 /** @import { Page } from "./core/context.js" */
-
-/** @typedef {Record<string, (context: Context, parameters: URLSearchParams) => Page>} PageFactories */
 
 const TOKEN_KEY = "gridshed.token";
 const SIGN_OUT_REASON_KEY = "gridshed.sign-out-reason";
 const TICK_INTERVAL_MILLIS = 1000;
 
-/** @type {PageFactories} */
-const REGION_PAGES = {
+/** @type {Record<string, (context: Context, parameters: URLSearchParams) => Page>} */
+const PAGE_FACTORIES = {
   overview: createOverviewPage,
   events: createEventsPage,
   event: createEventPage,
+  devices: createDevicesPage,
   device: createDevicePage,
+  home: createHomePage,
+  "faulty-meters": createFaultyMetersPage,
   exemptions: createExemptionsPage,
   audit: createAuditPage,
-};
-
-/** @type {PageFactories} */
-const CENTER_PAGES = {
-  ...REGION_PAGES,
   "new-event": createNewEventPage,
   results: createResultsPage,
   result: createResultPage,
@@ -60,6 +60,10 @@ async function signIn(token) {
     session = await new ApiClient(token, () => sessionStorage.removeItem(TOKEN_KEY)).readJson("v1/session");
   } catch (error) {
     showSignIn(/** @type {Error} */ (error).message);
+    return;
+  }
+  if (!session.permissions.includes("read_events")) {
+    showSignIn(`The role ${session.principal.role} cannot use the console. Sign in with an operator's token.`);
     return;
   }
   // A form that is submitted twice must start one console.
@@ -86,13 +90,16 @@ function signOut(reason) {
  */
 function startConsole(api, session) {
   const context = new Context(api, session, renderConsole);
-  const pages = new Map(Object.entries(context.isCenter ? CENTER_PAGES : REGION_PAGES));
+  const pages = new Map(Object.entries(PAGE_FACTORIES));
 
   function renderConsole() {
     patchChildren(
       root,
       renderShell(context, parseAddress(location.hash).pageName, () => signOut("")),
     );
+    for (const { renderDialog } of context.openDialogs) {
+      renderDialog();
+    }
     document.title = `${summarizeState(context).headline} · ${context.page?.title} · Gridshed ${session.site}`;
   }
 
@@ -103,14 +110,16 @@ function startConsole(api, session) {
 
   function openPage() {
     const { pageName, parameters } = parseAddress(location.hash);
-    context.page = (pages.get(pageName) ?? createOverviewPage)(context, parameters);
+    context.page = context.canOpenPage(pageName)
+      ? (pages.get(pageName) ?? createOverviewPage)(context, parameters)
+      : createUnavailablePage(session);
     runTick();
     root.querySelector("main")?.focus({ preventScroll: true });
     scrollTo(0, 0);
   }
 
   addEventListener("keydown", (event) => {
-    if (event.altKey && event.key.toLowerCase() === "s" && !event.repeat && context.hasRole("dispatcher")) {
+    if (event.altKey && event.key.toLowerCase() === "s" && !event.repeat && context.hasPermission("dispatch_events")) {
       event.preventDefault();
       openCancelAllDialog(context);
     }
@@ -119,6 +128,19 @@ function startConsole(api, session) {
   document.addEventListener("visibilitychange", runTick);
   setInterval(runTick, TICK_INTERVAL_MILLIS);
   openPage();
+}
+
+/**
+ * @param {Api.Session} session
+ * @returns {Page}
+ */
+function createUnavailablePage({ principal, site }) {
+  const title = "Page not available";
+  return {
+    title,
+    renderPage: () =>
+      renderPageHeader(title, `The console of ${site} has no such page for the role ${principal.role}.`),
+  };
 }
 
 const storedToken = sessionStorage.getItem(TOKEN_KEY);

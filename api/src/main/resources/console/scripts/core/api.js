@@ -6,6 +6,11 @@ const READ_TIMEOUT_MILLIS = 15_000;
 /** Longer than the center waits for the regions before it answers `pending`. */
 const CHANGE_TIMEOUT_MILLIS = 30_000;
 
+/** An export of a whole fleet has hundreds of megabytes. */
+const EXPORT_TIMEOUT_MILLIS = 1_800_000;
+
+/** @typedef {{ method: string, path: string, body?: object }} ApiRequest */
+
 /** A failed request. `problem` is absent if no answer arrived. */
 export class ApiError extends Error {
   /** @param {Api.Problem} [problem] */
@@ -53,21 +58,30 @@ export class ApiClient {
    * @returns {Promise<T>}
    */
   async readJson(path, body) {
-    return JSON.parse(await this.readText(path, body));
+    const request = { method: body ? "POST" : "GET", path, body };
+    return this.#queueRead(() => this.#sendRequest(request, {}, READ_TIMEOUT_MILLIS, "json"));
   }
 
   /**
    * @param {string} path
-   * @param {object} [body]
+   * @returns {Promise<Blob>}
    */
-  async readText(path, body) {
+  readFile(path) {
+    return this.#queueRead(() => this.#sendRequest({ method: "GET", path }, {}, EXPORT_TIMEOUT_MILLIS, "blob"));
+  }
+
+  /**
+   * @template T
+   * @param {() => Promise<T>} sendRead
+   */
+  async #queueRead(sendRead) {
     if (this.#readCount < MAX_CONCURRENT_READ_COUNT) {
       this.#readCount++;
     } else {
       await new Promise((resolve) => this.#waitingReads.push(() => resolve(undefined)));
     }
     try {
-      return await this.#sendRequest(body ? "POST" : "GET", path, body, {}, READ_TIMEOUT_MILLIS);
+      return await sendRead();
     } finally {
       const startNextRead = this.#waitingReads.shift();
       if (startNextRead) {
@@ -80,25 +94,21 @@ export class ApiClient {
 
   /**
    * @template T
-   * @param {string} method
-   * @param {string} path
-   * @param {object | undefined} body
+   * @param {ApiRequest} request
    * @param {string} idempotencyKey
    * @returns {Promise<T>}
    */
-  async sendChange(method, path, body, idempotencyKey) {
-    const headers = { "Idempotency-Key": idempotencyKey };
-    return JSON.parse(await this.#sendRequest(method, path, body, headers, CHANGE_TIMEOUT_MILLIS));
+  sendChange(request, idempotencyKey) {
+    return this.#sendRequest(request, { "Idempotency-Key": idempotencyKey }, CHANGE_TIMEOUT_MILLIS, "json");
   }
 
   /**
-   * @param {string} method
-   * @param {string} path
-   * @param {object | undefined} body
+   * @param {ApiRequest} request
    * @param {Record<string, string>} headers
    * @param {number} timeoutMillis
+   * @param {"json" | "blob"} responseType
    */
-  async #sendRequest(method, path, body, headers, timeoutMillis) {
+  async #sendRequest({ method, path, body }, headers, timeoutMillis, responseType) {
     /** @type {Api.Problem} */
     let problem;
     try {
@@ -109,7 +119,7 @@ export class ApiClient {
         signal: AbortSignal.timeout(timeoutMillis),
       });
       if (response.ok) {
-        return await response.text();
+        return await response[responseType]();
       }
       problem = await response.json();
     } catch {

@@ -1,30 +1,49 @@
 /** @file What every page and dialog shares: the session, the API client, the live state and the current notice. */
 
 import { Monitor } from "../model/monitor.js";
-import { Resource } from "./resource.js";
+import { Resource, SLOW_INTERVAL_MILLIS } from "./resource.js";
 import { TimeZone } from "./time-zone.js";
 
+/** @import { Submission } from "../model/submission.js" */
 /** @import { ApiClient } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 
 /** @typedef {"good" | "neutral" | "warning" | "critical"} Tone */
+/** @typedef {Api.Session["permissions"][number]} Permission */
+/** @typedef {{ refreshValue(isForced?: boolean): unknown }} Refreshable */
 
 /**
  * @typedef {object} Page
  * @property {string} title
  * @property {() => Child} renderPage called every second and after each change
- * @property {{ refreshValue(isForced?: boolean): unknown }[]} [resources] refreshed while the page is open
+ * @property {Refreshable[]} [resources] refreshed while the page is open
  */
 
 const SUCCESS_NOTICE_MILLIS = 15_000;
-const ROLES = ["viewer", "dispatcher", "administrator"];
+/** @type {Map<string, Permission>} the other pages need only what every role with a console has */
+const PAGE_PERMISSIONS = new Map([
+  ["new-event", "preview_events"],
+  ["exemptions", "read_exemptions"],
+  ["proof", "read_readings"],
+  ["audit", "read_audit_log"],
+]);
+const CENTER_PAGE_NAMES = ["new-event", "results", "result", "proof", "faulty-meters"];
 
 export class Context {
-  /** @type {{ tone: Tone, text: string, expiryMillis: number } | undefined} */
+  /** @type {{ tone: Tone, text: string, expiryMillis: number, updater?: Refreshable } | undefined} */
   notice;
   /** @type {Page | undefined} */
   page;
-  #clockOffsetMillis;
+  /** @type {Set<{ renderDialog(): void, resource?: Refreshable }>} */
+  openDialogs = new Set();
+  /**
+   * By intent, the submissions whose outcome no dialog has received.
+   *
+   * @type {Map<string, Submission>}
+   */
+  unansweredSubmissions = new Map();
+  #clockOffsetMillis = 0;
+  #clock;
   #timeZones;
 
   /**
@@ -37,11 +56,20 @@ export class Context {
     this.session = session;
     this.renderConsole = renderConsole;
     this.isCenter = session.site === "center";
-    this.#clockOffsetMillis = Date.parse(session.time) - Date.now();
+    this.#setClock(session);
+    this.#clock = this.createResource(
+      async () => this.#setClock(await api.readJson("v1/session")),
+      SLOW_INTERVAL_MILLIS,
+    );
     this.#timeZones = new Map(session.regions.map((region) => [region.region, new TimeZone(region.time_zone)]));
     /** The zone of times that concern no single region. */
     this.timeZone = this.getTimeZone(this.isCenter ? (session.regions[0]?.region ?? "") : session.site);
-    this.monitor = new Monitor(api, renderConsole);
+    this.monitor = new Monitor(api, () => this.getNowMillis(), renderConsole);
+  }
+
+  /** @param {Api.Session} session */
+  #setClock(session) {
+    this.#clockOffsetMillis = Date.parse(session.time) - Date.now();
   }
 
   /** Returns the node's time, whatever the offset of this computer's clock. */
@@ -64,9 +92,17 @@ export class Context {
     return region ? this.getTimeZone(region.region) : this.timeZone;
   }
 
-  /** @param {Api.Principal["role"]} role */
-  hasRole(role) {
-    return ROLES.indexOf(this.session.principal.role) >= ROLES.indexOf(role);
+  /** @param {Permission} permission */
+  hasPermission(permission) {
+    return this.session.permissions.includes(permission);
+  }
+
+  /** @param {string} pageName */
+  canOpenPage(pageName) {
+    return (
+      (this.isCenter || !CENTER_PAGE_NAMES.includes(pageName)) &&
+      this.hasPermission(PAGE_PERMISSIONS.get(pageName) ?? "read_events")
+    );
   }
 
   /**
@@ -80,7 +116,12 @@ export class Context {
 
   /** Reloads the live state and the page's data: all of it if `isForced`, otherwise what is due. */
   refreshData(isForced = false) {
+    this.#clock.refreshValue();
     this.monitor.refreshState(isForced);
+    this.notice?.updater?.refreshValue();
+    for (const { resource } of this.openDialogs) {
+      resource?.refreshValue();
+    }
     for (const resource of this.page?.resources ?? []) {
       resource.refreshValue(isForced);
     }
@@ -91,11 +132,12 @@ export class Context {
    *
    * @param {Tone} tone
    * @param {string} text
+   * @param {Refreshable} [updater] refreshed while the notice is shown
    */
-  showNotice(tone, text) {
+  showNotice(tone, text, updater) {
     const nowMillis = this.getNowMillis();
     const expiryMillis = tone === "good" ? nowMillis + SUCCESS_NOTICE_MILLIS : Infinity;
-    this.notice = { tone, expiryMillis, text: `${this.timeZone.formatTime(nowMillis, nowMillis)} · ${text}` };
+    this.notice = { tone, expiryMillis, updater, text: `${this.timeZone.formatTime(nowMillis, nowMillis)} · ${text}` };
     this.renderConsole();
   }
 }

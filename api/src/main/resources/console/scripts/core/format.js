@@ -99,13 +99,15 @@ export function formatConstant(name) {
   return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
-/** @param {Api.Scope} scope */
-export function formatScope(scope) {
+/** @param {Pick<Api.EventSummary, "scope" | "left_out_regions"> & Partial<Api.EventSummary>} event */
+export function formatScope({ scope, left_out_regions: leftOut, locally_cancelled_regions: cancelled = [] }) {
   const parts = [
     formatNames("region", scope.regions),
     formatNames("substation", scope.substations),
     formatNames("feeder", scope.feeders),
     formatNames("type", scope.device_types?.map(formatConstant)),
+    leftOut.length > 0 && `${formatNames("region", leftOut)} left out`,
+    cancelled.length > 0 && `${formatNames("region", cancelled)} cancelled locally`,
   ];
   return parts.filter(Boolean).join(" · ") || "Whole fleet";
 }
@@ -136,4 +138,29 @@ export function formatNames(noun, names = [], totalCount = names.length) {
  */
 export function sumValues(items, getValue) {
   return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+}
+
+/**
+ * Formats a sum of counts. If some are unknown, it is a lower bound; a lower bound of 0 is unknown.
+ *
+ * @param {(number | undefined)[]} counts
+ */
+export function formatSum(counts) {
+  const sum = sumValues(counts, (count) => count);
+  if (!counts.includes(undefined)) {
+    return formatNumber(sum);
+  }
+  return sum > 0 ? `≥ ${formatNumber(sum)}` : UNKNOWN;
+}
+
+/**
+ * Formats the sum of a count over an event's regions, including those that did not answer.
+ *
+ * @param {Api.EventStatus | undefined} status
+ * @param {keyof Api.RegionEventStatus & `${string}_count`} field
+ */
+export function formatEventCount(status, field) {
+  return status
+    ? formatSum([...status.regions.map((region) => region[field]), ...status.unreachable_regions.map(() => undefined)])
+    : UNKNOWN;
 }

@@ -16,14 +16,14 @@ export function parseAddress(address) {
 }
 
 /**
- * Saves `text` as a file. A link to the API cannot, because it would lack the token.
+ * Saves `parts` as a file. A link to the API cannot, because it would lack the token.
  *
  * @param {string} fileName
- * @param {string} text
+ * @param {BlobPart[]} parts
  */
-export function downloadFile(fileName, text) {
+export function downloadFile(fileName, parts) {
   const link = document.createElement("a");
-  link.href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+  link.href = URL.createObjectURL(new Blob(parts, { type: "application/octet-stream" }));
   link.download = fileName;
   link.click();
   URL.revokeObjectURL(link.href);

@@ -21,6 +21,7 @@ export class Resource {
   #onChange;
   #requestedMillis = -Infinity;
   #loadedMillis = 0;
+  #lastLoad = Promise.resolve();
 
   /**
    * @param {(previous: T | undefined) => Promise<T>} fetchValue
@@ -39,6 +40,22 @@ export class Resource {
     if (this.isLoading || !(isDue || isForced)) {
       return;
     }
+    this.#lastLoad = this.#loadValue();
+    await this.#lastLoad;
+  }
+
+  /** Returns a value that was requested after this call began, or throws the error of that request. */
+  async fetchCurrentValue() {
+    await this.#lastLoad;
+    this.refreshValue(true);
+    await this.#lastLoad;
+    if (this.error) {
+      throw this.error;
+    }
+    return /** @type {T} */ (this.value);
+  }
+
+  async #loadValue() {
     this.isLoading = true;
     this.#requestedMillis = Date.now();
     try {
@@ -54,7 +71,7 @@ export class Resource {
 
   /** Returns the time since the request that gave `value` was sent. */
   getAgeMillis() {
-    return Date.now() - this.#loadedMillis;
+    return Math.abs(Date.now() - this.#loadedMillis);
   }
 
   /** Returns whether the last load failed, or `value` is overdue. */

@@ -1,86 +1,188 @@
-/** @file Collects, confirms and sends a new target, end or restore window of an event. */
+/** @file Collects, confirms and sends an amendment. It holds only the fields that the operator changed. */
 
 import { encodePath } from "../core/api.js";
-import { formatEstimate, formatNumber, formatTarget, sumValues } from "../core/format.js";
-import { renderCallout, renderFigures } from "../views/components.js";
-import { renderField } from "../views/forms.js";
-import { openChangeDialog, openFormDialog } from "./dialog.js";
+import { formatEstimate, formatEventCount, formatTarget, sumValues } from "../core/format.js";
+import { renderCallout, renderFigures, renderResource } from "../views/components.js";
+import { MAX_DURATION_MINUTES, RAMP_INPUT, renderField, TARGET_INPUT, TIME_INPUT } from "../views/forms.js";
+import { openFormDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
 /** @import { Context } from "../core/context.js" */
+/** @import { Resource } from "../core/resource.js" */
+/** @import { TimeZone } from "../core/time-zone.js" */
+/** @import { LiveEvent } from "../model/monitor.js" */
+/** @import { FormValues } from "../views/forms.js" */
+/** @import { Change } from "./dialog.js" */
 
 /**
  * @param {Context} context
- * @param {Api.EventStatus} status
+ * @param {Resource<LiveEvent>} resource has a value
  */
-export function openAmendDialog(context, status) {
-  const { event } = status;
+export function openAmendDialog(context, resource) {
+  const getStatus = () => /** @type {LiveEvent} */ (resource.value).status;
+  const { event } = getStatus();
   const timeZone = context.getEventTimeZone(event);
-  const localEnd = timeZone.formatLocal(event.end);
-  const windowMinutes = Number((getRestoreWindowMillis(event) / 60_000).toFixed(2));
-  const decimal = { type: "number", step: "any", required: true };
-  openFormDialog(
-    `Amend ${event.event_id}`,
-    "Review",
-    () => [
-      renderField("Target (MW)", { ...decimal, name: "target", min: 0.001, value: event.target_mw }),
-      renderField(`End (${timeZone.id})`, {
-        type: "datetime-local",
-        name: "end",
-        step: 1,
-        required: true,
-        value: localEnd,
-      }),
-      renderField("Restore window (min)", { ...decimal, name: "window", min: 0, max: 120, value: windowMinutes }),
-    ],
-    (values) => {
-      const newEnd = values.getText("end") ?? localEnd;
-      const request = {
-        target_mw: values.getNumber("target") === event.target_mw ? undefined : values.getNumber("target"),
-        // The control leaves out zero seconds, so the texts are not comparable.
-        end: Date.parse(`${newEnd}Z`) === Date.parse(`${localEnd}Z`) ? undefined : timeZone.parseLocal(newEnd),
-        restore_window_s: values.getNumber("window") === windowMinutes ? undefined : values.getSeconds("window"),
-      };
-      if (Object.values(request).every((value) => value === undefined)) {
-        throw new Error("Change the target, the end or the restore window.");
-      }
-      return confirmAmendment(context, status, request);
+  const timeInput = { ...TIME_INPUT, step: 1, required: true };
+  const limitInput = { type: "number", min: 100, max: 2000, required: true };
+  openFormDialog(context, {
+    title: `Amend ${event.event_id}`,
+    submitLabel: "Review",
+    timeZone,
+    renderFields: () => {
+      // A control follows its `value` attribute until the operator edits it.
+      const present = getFieldValues(getStatus(), timeZone);
+      return [
+        renderField("Target (MW)", { ...TARGET_INPUT, name: "target", value: present.target }),
+        event.state === "scheduled" &&
+          renderField(
+            `Start (${timeZone.id})`,
+            { ...timeInput, name: "start", value: present.start },
+            "The end does not move with it.",
+          ),
+        renderField(`End (${timeZone.id})`, { ...timeInput, name: "end", value: present.end }),
+        renderField("Restore window (min)", { ...RAMP_INPUT, name: "window", required: true, value: present.window }),
+        renderField(
+          "Limit on commanded load (%)",
+          { ...limitInput, name: "limit", value: present.limit },
+          "Of the target.",
+        ),
+      ];
     },
-  );
+    onSubmit: async (values) => {
+      const request = createRequest(values, getFieldValues(getStatus(), timeZone), timeZone);
+      const { status } = await resource.fetchCurrentValue();
+      checkTimes(computeTimes(status.event, request), context.getNowMillis());
+      return createChange(context, resource, status, request);
+    },
+  });
+}
+
+/**
+ * @param {Api.EventStatus} status
+ * @param {TimeZone} timeZone
+ */
+function getFieldValues({ event, command_limit_percent: limit }, timeZone) {
+  return {
+    target: event.target_mw,
+    start: timeZone.formatLocal(event.start),
+    end: timeZone.formatLocal(event.end),
+    window: Number((event.restore_window_s / 60).toFixed(2)),
+    limit,
+  };
+}
+
+/**
+ * @param {FormValues} values
+ * @param {ReturnType<typeof getFieldValues>} present
+ * @param {TimeZone} timeZone
+ * @returns {Api.AmendRequest}
+ */
+function createRequest(values, present, timeZone) {
+  /** @param {"target" | "limit"} name */
+  const getChangedNumber = (name) => (values.getNumber(name) === present[name] ? undefined : values.getNumber(name));
+  /** @param {"start" | "end"} name */
+  const getChangedTime = (name) => {
+    const text = values.getText(name) ?? present[name];
+    // The control leaves out zero seconds, so the texts are not comparable.
+    return Date.parse(`${text}Z`) === Date.parse(`${present[name]}Z`) ? undefined : timeZone.parseLocal(text);
+  };
+  const request = {
+    target_mw: getChangedNumber("target"),
+    start: getChangedTime("start"),
+    end: getChangedTime("end"),
+    restore_window_s: values.getNumber("window") === present.window ? undefined : values.getSeconds("window"),
+    command_limit_percent: getChangedNumber("limit"),
+  };
+  if (Object.values(request).every((value) => value === undefined)) {
+    throw new Error("The event already has these values.");
+  }
+  return request;
+}
+
+/**
+ * @param {Api.EventSummary} event
+ * @param {Api.AmendRequest} request
+ */
+function computeTimes(
+  event,
+  { start = event.start, end = event.end, restore_window_s: windowSeconds = event.restore_window_s },
+) {
+  return { start, end, hard_end: new Date(Date.parse(end) + windowSeconds * 1000).toISOString() };
+}
+
+/**
+ * The dialog converts the times of an error message to the form's zone.
+ *
+ * @param {{ start: string, end: string }} times
+ * @param {number} nowMillis
+ */
+function checkTimes({ start, end }, nowMillis) {
+  const durationMinutes = (Date.parse(end) - Date.parse(start)) / 60_000;
+  if (durationMinutes <= 0 || durationMinutes > MAX_DURATION_MINUTES) {
+    throw new RangeError(`The end (${end}) must be after the start (${start}), by at most 7 days.`);
+  }
+  if (Date.parse(end) <= nowMillis) {
+    throw new RangeError(`The end (${end}) has passed. To stop the event now, cancel it.`);
+  }
+}
+
+/**
+ * @param {Context} context
+ * @param {Resource<LiveEvent>} resource
+ * @param {Api.EventStatus} status
+ * @param {Api.AmendRequest} request
+ * @returns {Promise<Change>}
+ */
+async function createChange(context, resource, status, request) {
+  const { event } = status;
+  const previewedHomeCount = status.assigned_count > 0 ? undefined : await previewHomeCount(context, event, request);
+  /** @param {Api.EventStatus} eventStatus */
+  const serializeValues = (eventStatus) => JSON.stringify(getFieldValues(eventStatus, context.timeZone));
+  let reviewedValues = serializeValues(status);
+  return {
+    title: `Amend ${event.event_id}?`,
+    renderDetails: () =>
+      renderResource(resource, (live) => renderAmendment(context, live.status, request, previewedHomeCount)),
+    confirmLabel: "Amend event",
+    subject: `Amendment of ${event.event_id}`,
+    resource,
+    checkPrecondition: async () => {
+      const previousValues = reviewedValues;
+      reviewedValues = serializeValues((await resource.fetchCurrentValue()).status);
+      if (reviewedValues !== previousValues) {
+        throw new Error("The event was amended after your review. Check the present values above, and confirm again.");
+      }
+    },
+    createRequest: () => ({ method: "PATCH", path: encodePath`v1/events/${event.event_id}`, body: request }),
+  };
 }
 
 /**
  * @param {Context} context
  * @param {Api.EventStatus} status
  * @param {Api.AmendRequest} request
+ * @param {number | undefined} previewedHomeCount
  */
-async function confirmAmendment(context, status, request) {
-  const { event } = status;
+function renderAmendment(context, status, request, previewedHomeCount) {
+  const { event, command_limit_percent: limitPercent } = status;
   const targetMw = request.target_mw ?? event.target_mw;
-  const end = request.end ?? event.end;
-  const windowMillis =
-    request.restore_window_s === undefined ? getRestoreWindowMillis(event) : request.restore_window_s * 1000;
-  const hardEnd = new Date(Date.parse(end) + windowMillis).toISOString();
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
-  const expectedHomeCount =
-    homeCount > 0 ? (homeCount * targetMw) / event.target_mw : await previewHomeCount(context, event, targetMw, end);
+  const expectedHomeCount = homeCount > 0 ? (homeCount * targetMw) / event.target_mw : previewedHomeCount;
   const unreachableRegions = status.unreachable_regions.join(", ");
-  openChangeDialog(context, {
-    title: `Amend ${event.event_id}?`,
-    renderDetails: () => [
-      renderFigures([
-        ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
-        ["Homes", formatEstimate(expectedHomeCount, 2), `now ${formatNumber(homeCount)}`],
-      ]),
-      renderEventTimes(context, Object.keys(event.shares_mw), { start: event.start, end, hard_end: hardEnd }),
-      unreachableRegions &&
-        renderCallout("critical", `The change stays pending in ${unreachableRegions}, whose homes are not counted.`),
-    ],
-    confirmLabel: "Amend event",
-    subject: `Amendment of ${event.event_id}`,
-    sendRequest: (key, confirm) =>
-      context.api.sendChange("PATCH", encodePath`v1/events/${event.event_id}`, { ...request, confirm }, key),
-  });
+  return [
+    renderFigures([
+      ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
+      [
+        "Homes",
+        formatEstimate(unreachableRegions ? undefined : expectedHomeCount, 2),
+        `now ${formatEventCount(status, "assigned_home_count")}`,
+      ],
+      ["Limit on commanded load", `${request.command_limit_percent ?? limitPercent}%`, `now ${limitPercent}%`],
+    ]),
+    renderEventTimes(context, Object.keys(event.shares_mw), computeTimes(event, request)),
+    unreachableRegions &&
+      renderCallout("critical", `The change stays pending in ${unreachableRegions}, whose homes are unknown.`),
+  ];
 }
 
 /**
@@ -88,19 +190,16 @@ async function confirmAmendment(context, status, request) {
  *
  * @param {Context} context
  * @param {Api.EventSummary} event
- * @param {number} targetMw
- * @param {string} end
+ * @param {Api.AmendRequest} request
  */
-function previewHomeCount(context, { scope, start, priority }, targetMw, end) {
+function previewHomeCount(context, event, request) {
+  const { scope, priority } = event;
+  const { start, end } = computeTimes(event, request);
+  const targetMw = request.target_mw ?? event.target_mw;
   /** @type {Promise<Api.EventPreview>} */
   const preview = context.api.readJson("v1/event-previews", { scope, start, end, priority, target_mw: targetMw });
   return preview.then(
     ({ home_count: homeCount }) => homeCount,
     () => undefined,
   );
-}
-
-/** @param {Api.EventSummary} event */
-function getRestoreWindowMillis(event) {
-  return event.restore_window_s * 1000;
 }

@@ -2,43 +2,51 @@
 
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
-import { formatConstant, formatCount, formatNumber, formatTarget, sumValues } from "../core/format.js";
-import { renderRegionLinks } from "../views/alerts.js";
-import { renderCallout, renderFigures, renderTable } from "../views/components.js";
-import { renderField } from "../views/forms.js";
+import { formatEventCount, formatTarget } from "../core/format.js";
+import { renderFallbackLinks, renderRegionLinks } from "../views/alerts.js";
+import { renderCallout, renderFigures, renderResource, renderTable } from "../views/components.js";
+import { renderEventState } from "../views/event-table.js";
+import { RAMP_INPUT, renderField, TEXT_INPUT } from "../views/forms.js";
 import { openChangeDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
 /** @import { Context } from "../core/context.js" */
+/** @import { Resource } from "../core/resource.js" */
+/** @import { LiveEvent } from "../model/monitor.js" */
 
 /**
  * @param {Context} context
- * @param {Api.EventStatus} status
+ * @param {Resource<LiveEvent>} resource has a value
  */
-export function openCancelDialog(context, status) {
-  const { event } = status;
+export function openCancelDialog(context, resource) {
+  const { event } = /** @type {LiveEvent} */ (resource.value).status;
   const regions = Object.keys(event.shares_mw);
   openChangeDialog(context, {
     title: `Cancel ${event.event_id}${context.isCenter ? "" : ` in ${context.session.site}`}?`,
-    renderDetails: () => [
-      renderFigures([
-        ["Target", formatTarget(event.target_mw)],
-        ["Homes to release", formatNumber(countHomes(status)), formatCount(status.assigned_count, "device")],
+    renderDetails: (isUnanswered) => [
+      renderResource(resource, ({ status }) => [
+        renderFigures([
+          ["Target", formatTarget(status.event.target_mw)],
+          ["Homes to release", formatEventCount(status, "assigned_home_count")],
+          ["Devices", formatEventCount(status, "assigned_count")],
+        ]),
+        renderEventTimes(context, regions, status.event),
       ]),
-      renderEventTimes(context, regions, event),
       html.div(
         { class: "field-grid" },
-        renderField("Ramp (min)", { type: "number", name: "ramp", min: 0, max: 120, step: "any" }, "Blank: at once."),
-        renderField("Reason", { name: "reason" }, "Optional; for the audit log."),
+        renderField("Ramp (min)", { ...RAMP_INPUT, name: "ramp" }, "Blank: at once."),
+        renderField("Reason", { ...TEXT_INPUT, name: "reason" }, "Optional; for the audit log."),
       ),
       renderCutOffWarnings(context, regions),
+      renderFallback(context, isUnanswered),
     ],
     confirmLabel: "Cancel event",
     subject: `Cancel of ${event.event_id}`,
     isStop: true,
-    sendRequest: (key, _, values) => {
+    resource,
+    createRequest: (values) => {
       const body = { ramp_s: values.getSeconds("ramp"), reason: values.getText("reason") };
-      return context.api.sendChange("POST", encodePath`v1/events/${event.event_id}/cancel`, body, key);
+      return { method: "POST", path: encodePath`v1/events/${event.event_id}/cancel`, body };
     },
   });
 }
@@ -48,33 +56,53 @@ export function openCancelAllDialog(context) {
   const { monitor } = context;
   openChangeDialog(context, {
     title: `Stop all events${context.isCenter ? "" : ` in ${context.session.site}`}?`,
-    renderDetails: () => [
+    renderDetails: (isUnanswered) => [
       html.p("Every running and scheduled event is cancelled, and its devices are released at once."),
       renderTable(
         "Events to cancel",
         monitor.unfinishedEvents.value ?? [],
         [
           ["Event", (event) => [event.event_id, html.small(event.name)], "wrap"],
-          ["State", (event) => formatConstant(event.state)],
+          ["State", (event) => renderEventState(context, event)],
           ["Target", (event) => formatTarget(event.target_mw), "number"],
-          ["Homes", (event) => formatNumber(countHomes(monitor.getEvent(event.event_id).value?.status)), "number"],
+          [
+            "Homes",
+            (event) => formatEventCount(monitor.getEvent(event.event_id).value?.status, "assigned_home_count"),
+            "number",
+          ],
           ["Hard end", (event) => context.getEventTimeZone(event).formatDateTime(event.hard_end)],
         ],
         "No unfinished event is known.",
       ),
       monitor.isStale() && renderCallout("warning", "This list is stale. The cancel covers unlisted events too."),
       renderCutOffWarnings(context),
+      renderFallback(context, isUnanswered),
     ],
     confirmLabel: "Stop all events",
     subject: "Cancel of all events",
     isStop: true,
-    sendRequest: (key) => context.api.sendChange("POST", "v1/cancel-all", {}, key),
+    createRequest: () => ({ method: "POST", path: "v1/cancel-all", body: {} }),
   });
 }
 
-/** @param {Api.EventStatus | undefined} status */
-function countHomes(status) {
-  return status && sumValues(status.regions, (region) => region.assigned_home_count);
+/**
+ * The links are always shown, because a node may have failed since its last answer.
+ *
+ * @param {Context} context
+ * @param {boolean} isUnanswered
+ */
+function renderFallback(context, isUnanswered) {
+  const nodeId = context.session.node_id;
+  const remedy = context.isCenter ? "stop each region at its own console" : "use another node";
+  const isFailing = isUnanswered || context.monitor.isStale();
+  return renderCallout(isFailing ? "critical" : "neutral", [
+    html.p(
+      isFailing
+        ? `No answer from ${nodeId} so far. To release devices now, ${remedy}:`
+        : `If ${nodeId} does not answer, ${remedy}:`,
+    ),
+    html.div({ class: "actions" }, renderFallbackLinks(context)),
+  ]);
 }
 
 /**
@@ -88,7 +116,7 @@ function renderCutOffWarnings(context, regions) {
       .filter(({ region, state }) => state === "unreachable" && (regions?.includes(region) ?? true))
       .map(({ region }) =>
         renderCallout("critical", [
-          `Region ${region} is cut off, and its homes are not counted. To release them now, cancel there too: `,
+          `Region ${region} is cut off, and its homes are unknown. To release them now, cancel there too: `,
           renderRegionLinks(context, region),
         ]),
       ),

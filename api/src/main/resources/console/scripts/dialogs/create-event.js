@@ -5,41 +5,56 @@ import {
   formatCount,
   formatDuration,
   formatEstimate,
+  formatNames,
   formatQuantity,
   formatScope,
   formatTarget,
 } from "../core/format.js";
 import { createAddress } from "../core/navigation.js";
-import { renderCallout, renderFigures } from "../views/components.js";
+import { isDispatching } from "../model/round-history.js";
+import { renderCallout, renderFigures, renderResource } from "../views/components.js";
 import { openChangeDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
 /** @import { Context } from "../core/context.js" */
+/** @import { Resource } from "../core/resource.js" */
 
 /**
  * @param {Context} context
  * @param {Api.EventRequest} request
- * @param {Api.EventPreview} preview
+ * @param {Resource<Api.EventPreview>} preview has a value
  */
 export function openCreateDialog(context, request, preview) {
-  // An absolute end and window, so that the hard end is the confirmed one however long the operator takes.
-  const body = {
-    ...request,
-    duration_s: undefined,
-    end: preview.end,
-    restore_window_s: Math.floor((Date.parse(preview.hard_end) - Date.parse(preview.end)) / 1000),
-  };
-  const hardEnd = new Date(Date.parse(body.end) + body.restore_window_s * 1000).toISOString();
+  const intent = JSON.stringify(request);
+  discardObsoleteSubmission(context, intent);
+  let shownPreview = /** @type {Api.EventPreview} */ (preview.value);
   openChangeDialog(context, {
-    title: `Shed ${formatTarget(preview.target_mw)}?`,
-    renderDetails: () => [
-      html.p([request.name, formatScope(request.scope ?? {})].filter(Boolean).join(" · ")),
-      renderPreviewSummary(context, { ...preview, hard_end: hardEnd }),
-    ],
-    confirmLabel: `Dispatch ${formatTarget(preview.target_mw)}`,
+    title: `Shed ${formatTarget(request.target_mw)}?`,
+    renderDetails: () =>
+      renderResource(preview, (value) => {
+        const submission = context.unansweredSubmissions.get(intent);
+        shownPreview = updatePreviewTimes(value, { ...request, ...submission?.request.body }, context.getNowMillis());
+        const scope = formatScope({ scope: request.scope ?? {}, left_out_regions: value.unreachable_regions });
+        return [
+          html.p([request.name, scope].filter(Boolean).join(" · ")),
+          renderPreviewSummary(context, shownPreview),
+          submission
+            ? renderCallout("neutral", "This request has been sent. A retry creates no second event.")
+            : renderDuplicateWarning(context, request),
+        ];
+      }),
+    confirmLabel: `Dispatch ${formatTarget(request.target_mw)}`,
     subject: "New event",
-    warnings: preview.warnings,
-    sendRequest: (key, confirm) => context.api.sendChange("POST", "v1/events", { ...body, confirm }, key),
+    intent,
+    resource: preview,
+    getWarnings: () => preview.value?.warnings ?? [],
+    createRequest: () => {
+      // An absolute end and window, so that the event gets exactly the hard end that was shown.
+      const { end, hard_end: hardEnd } = shownPreview;
+      const windowSeconds = (Date.parse(hardEnd) - Date.parse(end)) / 1000;
+      const body = { ...request, duration_s: undefined, end, restore_window_s: windowSeconds };
+      return { method: "POST", path: "v1/events", body };
+    },
     onCommitted: ({ event }) => event && location.assign(createAddress("event", { event: event.event_id })),
   });
 }
@@ -64,4 +79,58 @@ export function renderPreviewSummary(context, preview) {
       renderCallout("warning", `Capacity is ${formatQuantity(preview.shortfall_mw)} MW short of the target.`),
     unreachableRegions && renderCallout("critical", `Cut off, and left out of the event: ${unreachableRegions}.`),
   ];
+}
+
+/**
+ * Returns `preview` with the times that the event gets if it is created at `nowMillis`.
+ *
+ * @param {Api.EventPreview} preview
+ * @param {Api.EventRequest} request
+ * @param {number} nowMillis
+ * @returns {Api.EventPreview}
+ */
+export function updatePreviewTimes(preview, request, nowMillis) {
+  const startMillis = request.start ? Date.parse(request.start) : nowMillis;
+  const endMillis = request.end ? Date.parse(request.end) : startMillis + (request.duration_s ?? 0) * 1000;
+  const windowSeconds = Math.floor((Date.parse(preview.hard_end) - Date.parse(preview.end)) / 1000);
+  return {
+    ...preview,
+    start: new Date(Math.max(startMillis, nowMillis)).toISOString(),
+    end: new Date(endMillis).toISOString(),
+    hard_end: new Date(endMillis + windowSeconds * 1000).toISOString(),
+  };
+}
+
+/**
+ * Once the event of an unanswered request has stopped, the same values mean a new event.
+ *
+ * @param {Context} context
+ * @param {string} intent
+ */
+function discardObsoleteSubmission({ unansweredSubmissions, monitor: { unfinishedEvents } }, intent) {
+  const submission = unansweredSubmissions.get(intent);
+  const eventId = submission?.response?.event?.event_id;
+  const isListNewer = submission && unfinishedEvents.getAgeMillis() < performance.now() - submission.responseMillis;
+  const isRunning = unfinishedEvents.value?.some((event) => event.event_id === eventId && isDispatching(event.state));
+  if (isListNewer && !isRunning) {
+    unansweredSubmissions.delete(intent);
+  }
+}
+
+/**
+ * Covers a request that was sent from another tab, or before a reload.
+ *
+ * @param {Context} context
+ * @param {Api.EventRequest} request
+ */
+function renderDuplicateWarning({ monitor }, request) {
+  const eventIds = (monitor.unfinishedEvents.value ?? [])
+    .filter((event) => isDispatching(event.state) && event.target_mw === request.target_mw)
+    .filter((event) => JSON.stringify(event.scope) === JSON.stringify(request.scope))
+    .filter((event) =>
+      request.start ? Date.parse(event.start) === Date.parse(request.start) : event.state === "active",
+    )
+    .map((event) => event.event_id);
+  const text = `${formatNames("event", eventIds)}: the same target and scope are already dispatched. This event adds to it.`;
+  return eventIds.length > 0 && renderCallout("critical", text);
 }

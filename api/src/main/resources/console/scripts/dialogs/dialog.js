@@ -1,150 +1,198 @@
-/** @file Modal dialogs: one that collects values, and one that confirms and sends a change. */
+/** @file Modal dialogs: one that collects values, and one that confirms and sends a change. Both show live state. */
 
-import { ApiError } from "../core/api.js";
+import { localizeMessage } from "../core/api-messages.js";
 import { html, patchChildren } from "../core/dom.js";
+import { Submission } from "../model/submission.js";
 import { renderButton, renderCallout } from "../views/components.js";
 import { renderForm } from "../views/forms.js";
 
-/** @import { Context } from "../core/context.js" */
+/** @import { ApiRequest } from "../core/api.js" */
+/** @import { Context, Refreshable } from "../core/context.js" */
 /** @import { Child } from "../core/dom.js" */
+/** @import { TimeZone } from "../core/time-zone.js" */
 /** @import { FormValues } from "../views/forms.js" */
+
+/**
+ * @typedef {object} Form
+ * @property {string} title
+ * @property {string} submitLabel
+ * @property {TimeZone} [timeZone] of the times in its fields and messages
+ * @property {() => Child} renderFields
+ * @property {(values: FormValues) => Promise<Change | undefined>} onSubmit returns the change to confirm, if any
+ */
 
 /**
  * @typedef {object} Change
  * @property {string} title
- * @property {() => Child} renderDetails
+ * @property {(isUnanswered: boolean) => Child} renderDetails `isUnanswered`: the answer is overdue or lost
  * @property {string} confirmLabel
  * @property {string} subject names the change in its outcome: "Cancel of E1"
+ * @property {(values: FormValues) => ApiRequest} createRequest
+ * @property {string} [intent] dialogs with equal intents repeat an unanswered request instead of creating another
+ * @property {TimeZone} [timeZone] of the times in its messages
  * @property {boolean} [isStop] the change only releases devices, so its button has the focus
- * @property {string[]} [warnings] the guards' warnings, if they are known beforehand
- * @property {(key: string, isGuardConfirmed: boolean, values: FormValues) => Promise<Api.OperationResponse>} sendRequest
+ * @property {Refreshable} [resource] refreshed while the dialog is open
+ * @property {() => string[]} [getWarnings] the guards' warnings, if they are known beforehand
+ * @property {() => Promise<void>} [checkPrecondition] if it rejects, no new request is sent
  * @property {(response: Api.OperationResponse) => void} [onCommitted]
  */
 
+const OVERDUE_ANSWER_MILLIS = 2000;
+
 /**
- * Opens a form. If `onSubmit` throws or rejects, the dialog stays open with the error.
+ * Opens a form. It keeps its input if `onSubmit` rejects, or if the operator goes back from the confirmation.
  *
- * @param {string} title
- * @param {string} submitLabel
- * @param {() => Child} renderFields
- * @param {(values: FormValues) => unknown} onSubmit
+ * @param {Context} context
+ * @param {Form} form
  */
-export function openFormDialog(title, submitLabel, renderFields, onSubmit) {
-  const dialog = createDialog(title);
+export function openFormDialog(context, { title, submitLabel, timeZone = context.timeZone, renderFields, onSubmit }) {
+  const dialog = document.createElement("dialog");
   let isSubmitting = false;
+  let errorText = "";
+  const showForm = () => showDialog(context, dialog, title, renderContent);
   /** @param {FormValues} values */
   const submitForm = async (values) => {
     if (isSubmitting) {
       return;
     }
     isSubmitting = true;
-    renderDialog();
+    errorText = "";
+    context.renderConsole();
     try {
-      await onSubmit(values);
+      const change = await onSubmit(values);
+      const wasOpen = dialog.open;
       dialog.close();
+      if (change && wasOpen) {
+        openChangeDialog(context, { timeZone, ...change }, showForm);
+      }
     } catch (error) {
-      isSubmitting = false;
-      renderDialog(/** @type {Error} */ (error).message);
+      errorText = localizeMessage(/** @type {Error} */ (error).message, timeZone);
     }
+    isSubmitting = false;
+    context.renderConsole();
   };
-  /** @param {string} [errorText] */
-  const renderDialog = (errorText) =>
-    patchChildren(
-      dialog,
-      renderForm("stack", submitForm, [
-        html.h2(title),
-        html.div({ class: "field-grid" }, renderFields()),
-        errorText && renderCallout("critical", errorText),
-        html.div(
-          { class: "actions" },
-          renderButton("Back", () => dialog.close()),
-          html.button({ class: "primary", "aria-disabled": isSubmitting && "true" }, submitLabel),
-        ),
-      ]),
-    );
-  renderDialog();
-  dialog.showModal();
+  /** @returns {Child} */
+  const renderContent = () =>
+    renderForm("stack", submitForm, [
+      html.h2(title),
+      html.div({ class: "field-grid" }, renderFields()),
+      errorText && renderCallout("critical", errorText),
+      html.div(
+        { class: "actions" },
+        renderButton("Back", () => dialog.close()),
+        html.button({ class: "primary", "aria-disabled": isSubmitting && "true" }, submitLabel),
+      ),
+    ]);
+  showForm();
 }
 
 /**
- * Asks for confirmation and sends the change. After an unknown outcome, a retry has the same idempotency key.
+ * Asks for confirmation and sends the change.
  *
  * @param {Context} context
  * @param {Change} change
+ * @param {() => void} [onBack] called if the dialog closes before the change has committed
  */
-export function openChangeDialog(context, change) {
-  const dialog = createDialog(change.title);
-  const state = { key: crypto.randomUUID(), warnings: change.warnings ?? [], isSending: false, isUnknown: false };
-  /** @type {string | undefined} */
-  let errorText;
-
-  /** @param {unknown} error */
-  const handleFailure = (error) => {
-    const problem = error instanceof ApiError ? error.problem : undefined;
-    const isRefused = problem?.outcome === "refused";
-    const hadNoEffect = problem !== undefined && (problem.status < 500 || problem.status === 503);
-    // Only a refusal, which is recorded under the key, also settles an earlier attempt.
-    state.isUnknown = !isRefused && (state.isUnknown || !hadNoEffect);
-    if (isRefused || (error instanceof ApiError && error.hasType("idempotency-key-reused"))) {
-      state.key = crypto.randomUUID();
-    }
-    if (problem && error instanceof ApiError && error.hasType("confirmation-required")) {
-      state.warnings = [problem.detail.replace(/ To proceed.*/, "")];
-      return;
-    }
-    const detail = /** @type {Error} */ (error).message;
-    errorText = state.isUnknown
-      ? `${change.subject}: outcome unknown. It may have taken effect, and a retry is safe. ${detail}`
-      : `${change.subject} did not take effect. ${detail}`;
-    // The notice outlasts the dialog, which the operator may have closed already.
-    context.showNotice("critical", errorText);
-  };
+export function openChangeDialog(context, change, onBack) {
+  const dialog = document.createElement("dialog");
+  const { timeZone = context.timeZone } = change;
+  // Any other change is idempotent in itself, and an old key would replay a stop instead of stopping what runs now.
+  const submissions = change.intent ? context.unansweredSubmissions : new Map();
+  let intent = change.intent ?? "";
+  /** @type {Submission | undefined} */
+  let submission = submissions.get(intent);
+  /** @type {number | undefined} */
+  let sendingSinceMillis;
+  let hasSent = false;
+  let preconditionError = "";
+  /** @type {string[] | undefined} */
+  let refusalWarnings;
+  const getWarnings = () => refusalWarnings ?? change.getWarnings?.() ?? [];
 
   /** @param {FormValues} values */
   const sendChange = async (values) => {
-    if (state.isSending) {
-      return;
+    const request = change.createRequest(values);
+    intent = change.intent ?? JSON.stringify(request);
+    submission = submissions.get(intent);
+    if (!submission) {
+      const body = getWarnings().length > 0 ? { ...request.body, confirm: true } : request.body;
+      await change.checkPrecondition?.();
+      if (!dialog.open) {
+        return;
+      }
+      submission = new Submission(context, { ...request, body }, change.subject, timeZone);
+      submissions.set(intent, submission);
     }
-    state.isSending = true;
-    errorText = undefined;
-    renderDialog();
-    try {
-      const response = await change.sendRequest(state.key, state.warnings.length > 0, values);
-      dialog.close();
-      reportOutcome(context, change.subject, response);
-      change.onCommitted?.(response);
-    } catch (error) {
-      handleFailure(error);
-    }
-    state.isSending = false;
-    renderDialog();
-    context.refreshData(true);
+    await submission.sendRequest();
+    hasSent = true;
   };
 
-  const renderDialog = () =>
-    patchChildren(
-      dialog,
-      renderForm("stack", sendChange, [
-        html.h2(change.title),
-        html.div({ class: "stack" }, change.renderDetails()),
-        state.warnings.length > 0 && renderGuard(state.warnings),
-        errorText && renderCallout("critical", errorText),
-        html.div(
-          { class: "actions" },
-          html.button({ type: "button", autofocus: !change.isStop, onclick: () => dialog.close() }, "Back"),
-          html.button(
-            {
-              class: change.isStop ? "danger" : "primary",
-              autofocus: change.isStop,
-              "aria-disabled": state.isSending && "true",
-            },
-            state.isSending ? "Sending…" : state.isUnknown ? "Retry" : change.confirmLabel,
-          ),
-        ),
-      ]),
-    );
-  renderDialog();
-  dialog.showModal();
+  /** Runs before each rendering, because the notice may also learn the outcome. */
+  const handleOutcome = () => {
+    if (!hasSent || !submission || submission.isUnknown || !dialog.open) {
+      return;
+    }
+    submissions.delete(intent);
+    if (submission.response) {
+      dialog.close("committed");
+      change.onCommitted?.(submission.response);
+    } else if (submission.error?.hasType("confirmation-required")) {
+      refusalWarnings = [submission.error.message];
+      submission = undefined;
+    }
+  };
+
+  /** @param {FormValues} values */
+  const submitForm = async (values) => {
+    if (sendingSinceMillis !== undefined) {
+      return;
+    }
+    sendingSinceMillis = performance.now();
+    hasSent = false;
+    preconditionError = "";
+    // The request is created before the next rendering, so it has the values that were on the screen.
+    const completion = sendChange(values).catch((error) => {
+      preconditionError = `Nothing was sent. ${localizeMessage(error.message, timeZone)}`;
+    });
+    context.renderConsole();
+    await completion;
+    sendingSinceMillis = undefined;
+    context.renderConsole();
+  };
+
+  const renderContent = () => {
+    handleOutcome();
+    const isSending = sendingSinceMillis !== undefined;
+    const isOverdue = performance.now() - (sendingSinceMillis ?? Infinity) > OVERDUE_ANSWER_MILLIS;
+    const errorText = preconditionError || (!isSending && submission?.error && submission.describeOutcome());
+    const warnings = getWarnings().map((warning) => localizeMessage(warning, timeZone));
+    return renderForm("stack", submitForm, [
+      html.h2(change.title),
+      html.div({ class: "stack" }, change.renderDetails(isOverdue || submission?.isUnknown === true)),
+      warnings.length > 0 && renderGuard(warnings),
+      errorText && renderCallout("critical", errorText),
+      renderActions(dialog, change, isSending, submissions.has(intent)),
+    ]);
+  };
+  showDialog(context, dialog, change.title, renderContent, change.resource);
+  dialog.addEventListener("close", () => dialog.returnValue !== "committed" && onBack?.());
+}
+
+/**
+ * @param {HTMLDialogElement} dialog
+ * @param {Change} change
+ * @param {boolean} isSending
+ * @param {boolean} isRetry
+ */
+function renderActions(dialog, { isStop, confirmLabel }, isSending, isRetry) {
+  return html.div(
+    { class: "actions" },
+    html.button({ type: "button", autofocus: !isStop, onclick: () => dialog.close() }, "Back"),
+    html.button(
+      { class: isStop ? "danger" : "primary", autofocus: isStop, "aria-disabled": isSending && "true" },
+      isSending ? "Sending…" : isRetry ? "Retry" : confirmLabel,
+    ),
+  );
 }
 
 /** @param {string[]} warnings */
@@ -152,7 +200,7 @@ function renderGuard(warnings) {
   return renderCallout("warning", [
     html.p({ role: "alert" }, html.strong("This needs explicit confirmation. "), warnings.join(" ")),
     html.label(
-      { class: "checkbox" },
+      { class: "checkbox", "data-key": warnings.length },
       html.input({ type: "checkbox", required: true }),
       "I have checked these values and intend them",
     ),
@@ -160,32 +208,24 @@ function renderGuard(warnings) {
 }
 
 /**
+ * Shows `dialog`, and renders it with the console until it closes.
+ *
  * @param {Context} context
- * @param {string} subject
- * @param {Api.OperationResponse} response
+ * @param {HTMLDialogElement} dialog
+ * @param {string} title
+ * @param {() => Child} renderContent
+ * @param {Refreshable} [resource]
  */
-function reportOutcome(context, subject, response) {
-  /** @type {[string, string[]][]} */
-  const groups = [
-    ["In effect in", response.effective_regions],
-    ["Pending in", response.pending_regions],
-    ["Left out:", response.refused_regions],
-  ];
-  const sentences = groups
-    .filter(([, regions]) => regions.length > 0)
-    .map(([label, regions]) => `${label} ${regions.join(", ")}.`);
-  const isComplete = response.outcome === "acknowledged" && response.refused_regions.length === 0;
-  // The detail of a pending outcome repeats the regions.
-  const detail = response.pending_regions.length > 0 ? "Delivery continues." : (response.detail ?? "");
-  const text = [`${subject}: ${response.outcome}.`, ...sentences, detail].join(" ");
-  context.showNotice(isComplete ? "good" : "warning", text);
-}
-
-/** @param {string} title */
-function createDialog(title) {
-  const dialog = document.createElement("dialog");
+function showDialog(context, dialog, title, renderContent, resource) {
+  const entry = { renderDialog: () => patchChildren(dialog, renderContent()), resource };
   dialog.ariaLabel = title;
-  dialog.addEventListener("close", () => dialog.remove());
+  dialog.onclose = () => {
+    context.openDialogs.delete(entry);
+    dialog.remove();
+  };
+  context.openDialogs.add(entry);
   document.body.append(dialog);
-  return dialog;
+  entry.renderDialog();
+  dialog.showModal();
+  resource?.refreshValue();
 }

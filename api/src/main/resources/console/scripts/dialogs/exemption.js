@@ -4,7 +4,7 @@ import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatCoverage } from "../core/format.js";
 import { renderProperties } from "../views/components.js";
-import { renderField, renderSelect } from "../views/forms.js";
+import { renderField, renderSelect, TEXT_INPUT, TIME_INPUT } from "../views/forms.js";
 import { openChangeDialog, openFormDialog } from "./dialog.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -15,20 +15,22 @@ import { openChangeDialog, openFormDialog } from "./dialog.js";
  */
 export function openExemptionDialog(context, { deviceId, homeId, region } = {}) {
   const timeZone = region ? context.getTimeZone(region) : context.timeZone;
-  openFormDialog(
-    "Exempt from curtailment",
-    "Review",
-    () => [
+  const formId = crypto.randomUUID();
+  openFormDialog(context, {
+    title: "Exempt from curtailment",
+    submitLabel: "Review",
+    timeZone,
+    renderFields: () => [
       renderField("Device IDs", { name: "devices", value: deviceId }, "Separated by commas."),
       renderField("Home IDs", { name: "homes", value: homeId }, "Every device of these homes."),
       renderSelect("Kind", "kind", [
         ["exemption", "Exemption (the utility's decision)"],
         ["opt_out", "Opt-out (the customer's choice)"],
       ]),
-      renderField("Reason", { name: "reason", required: true }),
-      renderField(`Until (${timeZone.id})`, { type: "datetime-local", name: "until" }, "Blank: no end."),
+      renderField("Reason", { ...TEXT_INPUT, name: "reason", required: true }),
+      renderField(`Until (${timeZone.id})`, { ...TIME_INPUT, name: "until" }, "Blank: no end."),
     ],
-    (values) => {
+    onSubmit: async (values) => {
       const until = values.getText("until");
       /** @param {string} name @param {string | undefined} initialId may itself contain a comma */
       const getIds = (name, initialId) =>
@@ -44,10 +46,10 @@ export function openExemptionDialog(context, { deviceId, homeId, region } = {}) 
       if (!request.device_ids?.length && !request.home_ids?.length) {
         throw new Error("Give at least one device ID or home ID.");
       }
-      openChangeDialog(context, {
+      return {
         title: "Exempt from curtailment?",
         renderDetails: () => [
-          html.p("A device that is curtailed now is released at once."),
+          html.p("A device that is curtailed now is released as soon as its region has the exemption."),
           renderProperties([
             ["Kind", formatConstant(request.kind ?? "")],
             ["Devices", request.device_ids?.join(", ")],
@@ -59,10 +61,11 @@ export function openExemptionDialog(context, { deviceId, homeId, region } = {}) 
         confirmLabel: "Exempt",
         subject: "Exemption",
         isStop: true,
-        sendRequest: (key) => context.api.sendChange("POST", "v1/exemptions", request, key),
-      });
+        intent: formId + JSON.stringify(request),
+        createRequest: () => ({ method: "POST", path: "v1/exemptions", body: request }),
+      };
     },
-  );
+  });
 }
 
 /**
@@ -83,6 +86,6 @@ export function openRemovalDialog(context, exemption) {
     ],
     confirmLabel: "Remove",
     subject: `Removal of ${exemption.exemption_id}`,
-    sendRequest: (key) => context.api.sendChange("DELETE", path, undefined, key),
+    createRequest: () => ({ method: "DELETE", path }),
   });
 }

@@ -28,7 +28,9 @@ const MINIMUM_BUCKET_MILLIS = 2000;
 export function createEventSeries({ status, history }) {
   const regions = Object.keys(status.event.shares_mw).map((name) => describeRegion({ status, history }, name));
   const entries = regions
-    .flatMap((region) => region.rounds.map((round) => ({ region, round, timeMillis: Date.parse(round.time) })))
+    .flatMap((region) =>
+      region.rounds.map((round, roundIndex) => ({ region, round, roundIndex, timeMillis: Date.parse(round.time) })),
+    )
     .sort((first, second) => first.timeMillis - second.timeMillis);
   const startMillis = entries[0]?.timeMillis ?? 0;
   const spanMillis = (entries.at(-1)?.timeMillis ?? 0) - startMillis;
@@ -42,8 +44,9 @@ export function createEventSeries({ status, history }) {
   /** @type {EventSample[]} */
   const samples = [];
   let changes = { addedCount: 0, releasedCount: 0, followsGap: false };
-  entries.forEach(({ region, round, timeMillis }, index) => {
+  entries.forEach(({ region, round, roundIndex, timeMillis }, index) => {
     region.lastRound = round;
+    region.expiryMillis = timeMillis + computeValidityMillis(region, timeMillis, region.rounds[roundIndex + 1]);
     changes.addedCount += round.added_count;
     changes.releasedCount += round.released_count;
     changes.followsGap ||= timeMillis - (entries[index - 1]?.timeMillis ?? timeMillis) > region.timeoutMillis;
@@ -62,34 +65,47 @@ export function createEventSeries({ status, history }) {
 function describeRegion({ status, history }, name) {
   const rounds = history.getRounds(name);
   const state = status.regions.find(({ region }) => region === name)?.state;
-  const timeoutMillis = getRoundTimeoutMillis(rounds);
   return {
     shareMw: status.event.shares_mw[name] ?? 0,
     rounds,
-    timeoutMillis,
-    // No round is expected from a region that is cut off or has stopped, so its last one counts for one interval.
-    finalTimeoutMillis: state && isDispatching(state) ? timeoutMillis : estimateRoundIntervalMillis(rounds),
-    hasStopped: state !== undefined && !isDispatching(state),
+    timeoutMillis: getRoundTimeoutMillis(rounds),
+    intervalMillis: estimateRoundIntervalMillis(rounds),
+    isRunning: state !== undefined && isDispatching(state),
+    expiryMillis: 0,
     lastRound: /** @type {Api.RoundStatus | undefined} */ (undefined),
   };
 }
 
 /**
+ * Returns how long a round's measurement counts: one interval if an outage or the region's stop follows it.
+ *
+ * @param {ReturnType<typeof describeRegion>} region
+ * @param {number} roundMillis
+ * @param {Api.RoundStatus | undefined} nextRound
+ */
+function computeValidityMillis({ isRunning, timeoutMillis, intervalMillis }, roundMillis, nextRound) {
+  if (!nextRound) {
+    return isRunning ? timeoutMillis : intervalMillis;
+  }
+  const gapMillis = Date.parse(nextRound.time) - roundMillis;
+  return gapMillis > 3 * intervalMillis ? intervalMillis : gapMillis;
+}
+
+/**
+ * A region without a valid measurement is unknown, even if it has stopped since: its devices may have been curtailed.
+ *
  * @param {ReturnType<typeof describeRegion>[]} regions
  * @param {number} timeMillis
  */
 function sumRegions(regions, timeMillis) {
   const sum = { targetMw: 0, measuredMw: /** @type {number | undefined} */ (undefined), marginMw: 0, isComplete: true };
-  for (const { shareMw, rounds, timeoutMillis, finalTimeoutMillis, hasStopped, lastRound } of regions) {
-    const isFinalRound = lastRound === rounds.at(-1);
-    const maxAgeMillis = isFinalRound ? finalTimeoutMillis : timeoutMillis;
+  for (const { shareMw, expiryMillis, lastRound } of regions) {
     const targetMw = lastRound?.target_mw ?? shareMw;
     sum.targetMw += targetMw;
-    if (lastRound?.measured_mw !== undefined && timeMillis - Date.parse(lastRound.time) <= maxAgeMillis) {
+    if (lastRound?.measured_mw !== undefined && timeMillis <= expiryMillis) {
       sum.measuredMw = (sum.measuredMw ?? 0) + lastRound.measured_mw;
       sum.marginMw = Math.hypot(sum.marginMw, lastRound.margin_mw ?? 0);
-    } else if (targetMw > 0 && !(hasStopped && isFinalRound)) {
-      // A region that has stopped sheds nothing. Any other is unknown.
+    } else if (targetMw > 0) {
       sum.isComplete = false;
     }
   }

@@ -15,6 +15,7 @@ const MAX_RAMP_IN_MILLIS = 7_200_000;
 
 export class Monitor {
   #api;
+  #getNowMillis;
   #onChange;
   /** @type {Map<string, { resource: Resource<LiveEvent>, listedMillis: number }>} */
   #events = new Map();
@@ -23,9 +24,11 @@ export class Monitor {
 
   /**
    * @param {ApiClient} api
+   * @param {() => number} getNowMillis returns the node's time
    * @param {() => void} onChange
    */
-  constructor(api, onChange) {
+  constructor(api, getNowMillis, onChange) {
+    this.#getNowMillis = getNowMillis;
     this.#api = api;
     this.#onChange = onChange;
     /** @type {Resource<Api.ClusterHealth>} */
@@ -39,7 +42,7 @@ export class Monitor {
     this.health.refreshValue(isForced);
     this.unfinishedEvents.refreshValue(isForced);
     for (const [eventId, { resource, listedMillis }] of this.#events) {
-      if (!this.isStale() && Date.now() - listedMillis > FINISHED_EVENT_DELAY_MILLIS) {
+      if (!this.isStale() && this.#getNowMillis() - listedMillis > FINISHED_EVENT_DELAY_MILLIS) {
         this.#events.delete(eventId);
       } else {
         resource.refreshValue(isForced);
@@ -86,6 +89,16 @@ export class Monitor {
     );
   }
 
+  /**
+   * Returns the regions that have not confirmed the event's newest revision.
+   *
+   * @param {string} eventId
+   */
+  listPendingRegions(eventId) {
+    const regions = this.health.value?.regions ?? [];
+    return regions.filter((region) => region.pending_event_ids.includes(eventId)).map(({ region }) => region);
+  }
+
   /** @param {Api.ClusterHealth | undefined} previous */
   async #fetchHealth(previous) {
     /** @type {Api.ClusterHealth} */
@@ -98,7 +111,9 @@ export class Monitor {
   async #fetchUnfinishedEvents() {
     /** @type {Api.EventSummaryPage} */
     const page = await this.#api.readJson("v1/events?unfinished_only=true&limit=1000");
-    const mayHaveDevices = page.items.filter((event) => Date.parse(event.start) <= Date.now() + MAX_RAMP_IN_MILLIS);
+    const mayHaveDevices = page.items.filter(
+      (event) => Date.parse(event.start) <= this.#getNowMillis() + MAX_RAMP_IN_MILLIS,
+    );
     this.#watchEvents(mayHaveDevices.map((event) => event.event_id));
     return page.items;
   }
@@ -107,7 +122,7 @@ export class Monitor {
   #watchEvents(eventIds) {
     for (const eventId of eventIds) {
       const resource = this.getEvent(eventId);
-      this.#events.set(eventId, { resource, listedMillis: Date.now() });
+      this.#events.set(eventId, { resource, listedMillis: this.#getNowMillis() });
       resource.refreshValue();
     }
   }

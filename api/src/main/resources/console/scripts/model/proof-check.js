@@ -1,5 +1,7 @@
 /** @file Recomputes the hashes of a device's proof, in the encodings that docs/results.md specifies. */
 
+import { flattenRow } from "./result-rows.js";
+
 const LEAF_PREFIX = 0;
 const NODE_PREFIX = 1;
 
@@ -40,35 +42,8 @@ export async function checkProof(proof, event) {
 }
 
 /** @param {Api.ResultRow} row */
-function encodeRow({ participant, ...row }) {
-  const fields = [
-    participant.device_id,
-    participant.device_index,
-    participant.home_id,
-    participant.feeder,
-    participant.device_type,
-    participant.stratum,
-    participant.treated ? "treated" : "control",
-    participant.commands,
-    participant.excluded_intervals.map((range) => `${range.start}..${range.end}`).join(" "),
-    row.method,
-    row.shed_wh,
-    row.metered_wh,
-    row.rebound_wh,
-    row.gross_discharge_wh,
-    row.missing_interval_count,
-    row.selected_days.join(" "),
-    row.adjustment,
-    row.flags.join(" "),
-    row.reading_count,
-    row.input_hash,
-  ];
-  // A row of format version 1 has no ramps.
-  if (row.ramps) {
-    const { ramp_in_shed_wh: rampInWh, ramp_out_shed_wh: rampOutWh } = row.ramps;
-    fields.push(participant.metering ?? "", participant.handover_seconds ?? 0, rampInWh, rampOutWh);
-  }
-  return fields.flatMap((field) => {
+function encodeRow(row) {
+  return Object.values(flattenRow(row)).flatMap((field) => {
     const bytes = encodeText(String(field));
     return [...encodeInteger(bytes.length).reverse(), ...bytes];
   });

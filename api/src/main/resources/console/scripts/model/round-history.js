@@ -13,16 +13,16 @@ export function isDispatching(state) {
  * @param {Api.RoundStatus[]} rounds
  */
 export function getRoundTimeoutMillis(rounds) {
-  return Math.max(MINIMUM_ROUND_TIMEOUT_MILLIS, 3 * estimateRoundIntervalMillis(rounds));
+  return Math.max(MINIMUM_ROUND_TIMEOUT_MILLIS, 3 * estimateRoundIntervalMillis(rounds.slice(-6)));
 }
 
 /**
- * Returns the median of the last intervals, which one outage or one early round does not affect, or 0.
+ * Returns the median of the intervals, which one outage or one early round does not affect, or 0.
  *
  * @param {Api.RoundStatus[]} rounds
  */
 export function estimateRoundIntervalMillis(rounds) {
-  const times = rounds.slice(-6).map((round) => Date.parse(round.time));
+  const times = rounds.map((round) => Date.parse(round.time));
   const gaps = times.slice(1).map((time, index) => time - (times[index] ?? time));
   return gaps.sort((first, second) => first - second)[(gaps.length - 1) >> 1] ?? 0;
 }

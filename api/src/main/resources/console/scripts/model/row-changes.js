@@ -1,4 +1,4 @@
-/** @file Reads the devices whose rows differ between two versions of a result, a few pages at a time. */
+/** @file Reads the devices whose rows differ between two versions of a result, and keeps the largest differences. */
 
 import { encodePath } from "../core/api.js";
 
@@ -6,42 +6,54 @@ import { encodePath } from "../core/api.js";
 
 /**
  * @typedef {object} RowChanges
- * @property {(Api.RowChange & { region: string })[]} changes those found so far
+ * @property {(Api.RowChange & { region: string })[]} changes the largest in the pages read so far, largest first
+ * @property {number} changeCount all in those pages
  * @property {number} readPageCount
  * @property {number} pageCount the pages of the regions whose version differs
  */
 
 /** A page covers 2,048 devices, and a fleet has thousands of pages. */
 const MAX_PAGES_PER_STEP = 20;
+const MAX_CHANGE_COUNT = 400;
 
 /**
- * Continues from `previous` until there are `minimumCount` changes, or for one step's pages.
+ * Continues from `previous` for one step's pages.
  *
  * @param {ApiClient} api
  * @param {Api.ResultVersion | undefined} base absent to list every row
  * @param {Api.ResultVersion} version
  * @param {RowChanges | undefined} previous
- * @param {number} minimumCount
  * @returns {Promise<RowChanges>}
  */
-export async function fetchRowChanges(api, base, version, previous, minimumCount) {
-  const pages = version.regions.flatMap(({ manifest }) => {
-    const baseVersion = base?.event.manifest.regions.find(({ region }) => region === manifest.region)?.version ?? 0;
-    const length = baseVersion === manifest.version ? 0 : manifest.page_count;
-    return Array.from({ length }, (_, index) => ({ manifest, baseVersion, index }));
-  });
-  const changes = [...(previous?.changes ?? [])];
-  let readPageCount = previous?.readPageCount ?? 0;
-  for (const { manifest, baseVersion, index } of pages.slice(readPageCount, readPageCount + MAX_PAGES_PER_STEP)) {
-    if (changes.length >= minimumCount) {
-      break;
-    }
+export async function fetchRowChanges(api, base, version, previous) {
+  const baseVersions = new Map(base?.event.manifest.regions.map((regional) => [regional.region, regional.version]));
+  const pages = listPages(
+    version.regions.filter(({ manifest }) => baseVersions.get(manifest.region) !== manifest.version),
+  );
+  let { changes = [], changeCount = 0, readPageCount = 0 } = previous ?? {};
+  for (const { manifest, index } of pages.slice(readPageCount, readPageCount + MAX_PAGES_PER_STEP)) {
+    const baseVersion = baseVersions.get(manifest.region) ?? 0;
     /** @type {Api.ResultResponsesChanges} */
     const page = await api.readJson(`${getVersionPath(manifest)}/pages/${index}/changes?base_version=${baseVersion}`);
-    changes.push(...page.changes.map((change) => ({ ...change, region: manifest.region })));
+    changes = [...changes, ...page.changes.map((change) => ({ ...change, region: manifest.region }))]
+      .sort((first, second) => Math.abs(computeDifferenceWh(second)) - Math.abs(computeDifferenceWh(first)))
+      .slice(0, MAX_CHANGE_COUNT);
+    changeCount += page.changes.length;
     readPageCount++;
   }
-  return { changes, readPageCount, pageCount: pages.length };
+  return { changes, changeCount, readPageCount, pageCount: pages.length };
+}
+
+/** @param {Api.RowChange} change */
+export function computeDifferenceWh({ before, after }) {
+  return after.shed_wh - (before?.shed_wh ?? 0);
+}
+
+/** @param {Api.RegionalManifestPublishedManifest[]} regions */
+export function listPages(regions) {
+  return regions.flatMap(({ manifest }) =>
+    Array.from({ length: manifest.page_count }, (_, index) => ({ manifest, index })),
+  );
 }
 
 /** @param {Api.RegionalManifest} manifest */

@@ -1,6 +1,13 @@
 /** @file Decides, in one phrase, whether an event's target holds. */
 
-import { formatCount, formatDuration, formatNumber, formatQuantity, sumValues } from "../core/format.js";
+import {
+  formatConstant,
+  formatCount,
+  formatDuration,
+  formatNumber,
+  formatQuantity,
+  sumValues,
+} from "../core/format.js";
 import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
 /** @import { Tone } from "../core/context.js" */
@@ -14,6 +21,8 @@ const TOLERANCE_FRACTION = 0.02;
 const LARGE_FRACTION = 0.1;
 /** The time in which the first round's commands are expected to arrive. A deficit until then is not an alarm. */
 const RAMP_UP_MILLIS = 60_000;
+/** The estimate of the node's time lags by the latency of one response. */
+const CLOCK_TOLERANCE_MILLIS = 1000;
 
 /**
  * Returns the half-width of the 95% interval of the summed shed. The regions' errors are independent.
@@ -22,6 +31,23 @@ const RAMP_UP_MILLIS = 60_000;
  */
 export function computeMarginMw(status) {
   return Math.hypot(...status.regions.map((region) => region.margin_mw ?? 0));
+}
+
+/**
+ * Names an event's state. A cancelled event is not "Cancelled" while it may still curtail devices.
+ *
+ * @param {Pick<Api.EventSummary, "state" | "hard_end">} event
+ * @param {boolean} isPending whether a region follows an older revision than the one that `event` describes
+ * @param {number} nowMillis
+ * @returns {{ tone: Tone, headline: string }}
+ */
+export function describeState({ state, hard_end: hardEnd }, isPending, nowMillis) {
+  if (!isDispatching(state) && isPending) {
+    return { tone: "critical", headline: state === "cancelled" ? "Cancel pending" : "End pending" };
+  }
+  return state === "cancelled" && Date.parse(hardEnd) - nowMillis > CLOCK_TOLERANCE_MILLIS
+    ? { tone: "warning", headline: "Cancel ramp" }
+    : { tone: "neutral", headline: formatConstant(state) };
 }
 
 /**
@@ -38,12 +64,14 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   if (isStale) {
     return { tone: "critical", headline: "No current data", detail: "The figures are the last ones received." };
   }
-  // The state is that of the newest revision. A pending region follows an older one.
-  if (!isDispatching(event.state) && status.pending_regions.length > 0) {
+  const state = describeState(event, status.pending_regions.length > 0, nowMillis);
+  if (state.tone === "critical") {
+    return { ...state, detail: `Devices in ${status.pending_regions.join(", ")} may still be curtailed.` };
+  }
+  if (state.tone === "warning" || event.state === "restoring") {
     return {
-      tone: "critical",
-      headline: event.state === "cancelled" ? "Cancel pending" : "End pending",
-      detail: `Devices in ${status.pending_regions.join(", ")} may still be curtailed.`,
+      ...state,
+      detail: `Every device returns within ${formatDuration(Date.parse(event.hard_end) - nowMillis)}.`,
     };
   }
   switch (event.state) {
@@ -54,16 +82,21 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
         detail: `Starts in ${formatDuration(Date.parse(event.start) - nowMillis)}.`,
       };
     case "active":
-      return findMissingData(liveEvent, nowMillis) ?? compareWithTarget(status, nowMillis);
-    case "restoring":
-      return {
-        tone: "neutral",
-        headline: "Restoring",
-        detail: `Every device returns within ${formatDuration(Date.parse(event.hard_end) - nowMillis)}.`,
-      };
+      return markAlarms(findMissingData(liveEvent, nowMillis) ?? compareWithTarget(status, nowMillis), status);
     default:
       return assessFinishedEvent(status);
   }
+}
+
+/**
+ * Puts an alarm into the headline, so that the top bar shows it on every page.
+ *
+ * @param {Verdict} verdict
+ * @param {Api.EventStatus} status
+ * @returns {Verdict}
+ */
+function markAlarms(verdict, { alarms }) {
+  return alarms.length > 0 ? { ...verdict, tone: "critical", headline: `${verdict.headline} · alarm` } : verdict;
 }
 
 /**
@@ -114,19 +147,40 @@ function compareWithTarget(status, nowMillis) {
           detail: `The deviation is ${formatNumber((100 * errorMw) / targetMw, 1)}% of the target.`,
         };
   }
+  const settlingMw = sumValues(status.regions, (region) => region.settling_mw);
+  const willConverge = Math.abs(errorMw + settlingMw) <= Math.min(Math.abs(errorMw) / 2, LARGE_FRACTION * targetMw);
+  if (willConverge && !status.alarms.includes("off_target")) {
+    const detail = `${difference} ${errorMw > 0 ? "more" : "less"} than the target. Commands already sent are expected to correct that.`;
+    return { tone: "warning", headline: "Settling", detail };
+  }
   if (errorMw > 0) {
     return { tone: "warning", headline: "Above target", detail: `${difference} more than the target.` };
   }
   if (status.shortfall_mw === 0 && nowMillis - Date.parse(status.event.start) < RAMP_UP_MILLIS) {
     return { tone: "warning", headline: "Ramping up", detail: `${difference} less than the target.` };
   }
-  const capacityNote =
-    status.shortfall_mw > 0 ? ` Capacity is ${formatQuantity(status.shortfall_mw, targetMw)} MW short.` : "";
   return {
     tone: -errorMw > LARGE_FRACTION * targetMw ? "critical" : "warning",
     headline: "Below target",
-    detail: `${difference} less than the target.${capacityNote}`,
+    detail: [`${difference} less than the target.`, ...explainShortfall(status)].join(" "),
   };
+}
+
+/** @param {Api.EventStatus} status */
+function explainShortfall({ event, regions, shortfall_mw: shortfallMw }) {
+  const cancelled = regions.filter((region) => region.is_cancelled_locally).map(({ region }) => region);
+  const cancelledMw = sumValues(cancelled, (region) => event.shares_mw[region]);
+  const withheldMw = sumValues(regions, (region) =>
+    region.alarms.includes("command_limit") ? region.shortfall_mw : 0,
+  );
+  const missingMw = shortfallMw - cancelledMw - withheldMw;
+  /** @param {number} megawatts */
+  const formatPower = (megawatts) => `${formatQuantity(megawatts, event.target_mw)} MW`;
+  return [
+    cancelled.length > 0 && `${formatPower(cancelledMw)} was cancelled locally in ${cancelled.join(", ")}.`,
+    withheldMw > 0 && `The limit on commanded load withholds ${formatPower(withheldMw)}.`,
+    Math.round(missingMw * 1000) > 0 && `Capacity is ${formatPower(missingMw)} short.`,
+  ].filter(Boolean);
 }
 
 /**

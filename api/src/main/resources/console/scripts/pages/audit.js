@@ -1,8 +1,21 @@
 /** @file The center's audit log or, in a region, the actions taken there. */
 
+import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatNumber } from "../core/format.js";
-import { renderBadge, renderHash, renderPageHeader, renderPanel, renderTable } from "../views/components.js";
+import { createAddress } from "../core/navigation.js";
+import { getAuditPath } from "../model/submission.js";
+import {
+  renderBadge,
+  renderHash,
+  renderLink,
+  renderPageHeader,
+  renderPanel,
+  renderTable,
+} from "../views/components.js";
+import { renderExportButton } from "../views/export-button.js";
+import { renderSearchForm } from "../views/forms.js";
+import { renderSubjectLinks } from "../views/links.js";
 import { PagedList } from "../views/paged-list.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -11,22 +24,39 @@ const MAX_INLINE_DETAIL_LENGTH = 240;
 
 /**
  * @param {Context} context
+ * @param {URLSearchParams} parameters
  * @returns {Page}
  */
-export function createAuditPage(context) {
+export function createAuditPage(context, parameters) {
+  const search = (context.isCenter && parameters.get("search")) || "";
   /** @type {PagedList<Api.AuditEntry | Api.LocalAuditEntry>} */
   const entries = new PagedList(
     context,
-    `v1/${context.isCenter ? "audit" : "local-actions"}?newest_first=true&limit=50`,
+    `${getAuditPath(context)}&limit=50${search && encodePath`&search=${search}`}`,
+    search ? Infinity : undefined,
   );
   const subtitle = context.isCenter
     ? ["Each entry's hash covers the previous one. ", html.code("gridshed audit verify"), " checks the chain."]
-    : `The actions taken at ${context.session.site}'s own console and API.`;
+    : [
+        `The actions taken at ${context.session.site}'s own console and API. To search or export them, open `,
+        html.a(
+          { href: `${context.session.center_urls[0]}/${createAddress("audit", { search: context.session.site })}` },
+          "the center's audit log",
+        ),
+        ".",
+      ];
   return {
     title: "Audit log",
     resources: [entries],
     renderPage: () => [
-      renderPageHeader("Audit log", subtitle),
+      renderPageHeader(
+        "Audit log",
+        subtitle,
+        context.isCenter &&
+          renderExportButton(context, "Download CSV", "audit.csv", () =>
+            context.api.readFile(encodePath`v1/audit-exports?search=${search}`),
+          ),
+      ),
       renderPanel(
         "Newest first",
         entries.renderList((items) =>
@@ -36,19 +66,40 @@ export function createAuditPage(context) {
             ["Site", (entry) => ("site" in entry ? entry.site : context.session.site)],
             ["Principal", (entry) => entry.principal],
             ["Action", (entry) => formatConstant(entry.action)],
+            ["Subject", (entry) => renderSubject(context, entry, search), "wrap"],
             ["Detail", renderDetail, "wrap"],
-            ["Hash", (entry) => renderHash(entry.hash)],
+            context.hasPermission("read_exemption_reasons") && ["Hash", (entry) => renderHash(entry.hash)],
           ]),
         ),
+        context.isCenter &&
+          renderSearchForm("Home, event, principal or text", { name: "search", value: search }, "Search", "audit"),
       ),
     ],
   };
 }
 
+/**
+ * @param {Context} context
+ * @param {Api.AuditEntry | Api.LocalAuditEntry} entry
+ * @param {string} search
+ */
+function renderSubject(context, { subject }, search) {
+  return [
+    subject.event_ids.map((event, index) =>
+      html.p("Event ", renderLink(subject.event_names[index] || event, "event", { event })),
+    ),
+    renderSubjectLinks(subject, search),
+    subject.exemption_ids.map((id) =>
+      html.small(renderLink(id, context.isCenter ? "audit" : "exemptions", { search: id })),
+    ),
+  ];
+}
+
 /** @param {Api.AuditEntry | Api.LocalAuditEntry} entry */
 function renderDetail(entry) {
   if ("subject_ids" in entry) {
-    return [entry.subject_ids.join(", "), html.small(entry.reason)];
+    // An action on the logs has its arguments in place of a subject.
+    return [entry.subject_ids.filter((text) => /^[[{"]/.test(text)).map((text) => html.code(text)), entry.reason];
   }
   const { refusal, detail, hash } = entry;
   return [

@@ -10,18 +10,20 @@ import {
   renderButton,
   renderCallout,
   renderLink,
-  renderNote,
   renderPageHeader,
   renderPanel,
   renderProperties,
   renderResource,
   renderTable,
 } from "../views/components.js";
-import { renderDeviceSearch } from "../views/forms.js";
+import { createStateColumns, renderDeviceSearch } from "../views/device-state.js";
 import { renderExemptionTable } from "./exemptions.js";
 
 /** @import { Context, Page } from "../core/context.js" */
+/** @import { Child } from "../core/dom.js" */
 /** @import { Resource } from "../core/resource.js" */
+
+const METERING_LABELS = { metered: "Metered", runtime: "Estimated from runtime", none: "None" };
 
 /**
  * @param {Context} context
@@ -29,21 +31,19 @@ import { renderExemptionTable } from "./exemptions.js";
  * @returns {Page}
  */
 export function createDevicePage(context, parameters) {
-  const deviceId = parameters.get("device");
+  const deviceId = parameters.get("device") ?? "";
   /** @type {Resource<Api.DeviceDetails>} */
   const device = context.createResource(
-    () => context.api.readJson(encodePath`v1/devices/${deviceId ?? ""}`),
+    () => context.api.readJson(encodePath`v1/devices/${deviceId}`),
     LIVE_INTERVAL_MILLIS,
   );
-  const title = deviceId ? `Device ${deviceId}` : "Devices";
+  const title = `Device ${deviceId}`;
   return {
     title,
-    resources: deviceId ? [device] : [],
+    resources: [device],
     renderPage: () => [
-      renderPageHeader(title, undefined, renderDeviceSearch("Show device", "device", {})),
-      deviceId
-        ? renderResource(device, (details) => renderDevice(context, details))
-        : renderPanel("Device history", renderNote("Enter a device ID to see its state, exemptions and commands.")),
+      renderPageHeader(title, undefined, renderDeviceSearch()),
+      renderResource(device, (details) => renderDevice(context, details)),
     ],
   };
 }
@@ -56,14 +56,14 @@ function renderDevice(context, device) {
   const { live, region } = device;
   const exemptDevice = () => openExemptionDialog(context, { deviceId: device.device_id, region });
   const exemptHome = () => openExemptionDialog(context, { homeId: device.home_id, region });
-  const canExempt = context.hasRole("dispatcher") && device.enrollment !== "removed";
+  const canExempt = context.hasPermission("add_exemptions") && device.enrollment !== "removed";
   return [
     html.div(
       { class: "columns" },
       renderPanel(
         "Live state",
         live
-          ? renderLiveState(context, region, live)
+          ? renderLiveState(context, device, live)
           : renderCallout("warning", `Unknown: region ${region} is cut off, or does not have the device.`),
         canExempt && [
           renderButton("Exempt device…", exemptDevice),
@@ -73,27 +73,31 @@ function renderDevice(context, device) {
       renderPanel("Enrollment", renderEnrollment(device)),
     ),
     live?.exemptions && renderPanel("Exemptions and opt-outs", renderExemptionTable(context, live.exemptions, false)),
-    live && renderPanel("Commands, newest first", renderCommands(context, device, live.commands)),
+    live &&
+      renderPanel("Commands, newest first", [
+        live.missing_history_regions.length > 0 &&
+          renderCallout(
+            "warning",
+            `The commands of ${live.missing_history_regions.join(", ")}, where the device was before, are missing.`,
+          ),
+        renderCommands(context, device, live),
+      ]),
   ];
 }
 
 /**
  * @param {Context} context
- * @param {string} region
+ * @param {Api.DeviceDetails} device
  * @param {Api.DeviceDetailsLive} live
  */
-function renderLiveState(context, region, live) {
-  const timeZone = context.getTimeZone(region);
+function renderLiveState(context, device, live) {
+  const timeZone = context.getTimeZone(device.region);
   const { last_heard: lastHeard } = live;
   return renderProperties([
-    [
-      "Desired state",
-      live.is_curtailment && live.event_id
-        ? ["Curtail for ", renderLink(live.event_id, "event", { event: live.event_id })]
-        : "Normal operation",
-    ],
+    ...createStateColumns(context).map(
+      ([label, renderCell]) => /** @type {[string, Child]} */ ([label, renderCell(device)]),
+    ),
     ["Confirmation", live.is_confirmed ? renderBadge("good", "Confirmed") : renderBadge("warning", "Unconfirmed")],
-    ["Command expires", live.expires_at && timeZone.formatDateTime(live.expires_at)],
     ["Sequence number", `epoch ${live.epoch}, index ${live.index}`],
     [
       "Last heard",
@@ -117,11 +121,17 @@ function renderEnrollment(device) {
     ["Status", formatConstant(device.enrollment)],
     ["Region", [device.region, device.destination_region].filter(Boolean).join(" → ")],
     ["Type", `${formatConstant(device.device_type)}, ${device.rated_kw} kW`],
-    ["Home", device.home_id],
+    ["Home", device.home_id && renderLink(device.home_id, "home", { home: device.home_id })],
     ["Substation", device.substation],
     ["Feeder", device.feeder],
     ["Program", device.program],
     ["Comfort limit", limits.filter(Boolean).join(", ") || "The appliance's own"],
+    [
+      "Metering",
+      METERING_LABELS[device.metering] +
+        (device.refresh_s > 0 ? `, refreshed every ${formatDuration(device.refresh_s * 1000)}` : ""),
+    ],
+    ["Plausible power", `${formatNumber(device.meter_min_kw, 1)} to ${formatNumber(device.meter_max_kw, 1)} kW`],
     ["Key generation", String(device.key_generation)],
   ]);
 }
@@ -129,24 +139,25 @@ function renderEnrollment(device) {
 /**
  * @param {Context} context
  * @param {Api.DeviceDetails} device
- * @param {Api.DeviceDetailsCommand[]} commands
+ * @param {Api.DeviceDetailsLive} live
  */
-function renderCommands(context, device, commands) {
+function renderCommands(context, device, { commands, missing_history_regions: missingRegions }) {
   return renderTable(
     "Commands",
     commands.toReversed(),
     [
-      ["Time", (command) => context.getTimeZone(device.region).formatDateTime(command.time)],
+      ["Takes effect", (command) => context.getTimeZone(device.region).formatDateTime(command.start)],
+      ["Issued", (command) => context.getTimeZone(device.region).formatDateTime(command.time)],
       ["Command", (command) => (command.is_curtailment ? "Curtail" : "Release")],
       ["Cause", (command) => formatConstant(command.cause)],
       ["Event", ({ event_id: event }) => renderLink(event, "event", { event })],
       ["Epoch", (command) => formatNumber(command.epoch), "number"],
       ["Index", (command) => formatNumber(command.index), "number"],
-      context.isCenter && [
+      context.canOpenPage("proof") && [
         "Result",
         ({ event_id: event }) => renderLink("Proof", "proof", { event, device: device.device_id }),
       ],
     ],
-    "No event has selected this device.",
+    missingRegions.length > 0 ? `None in ${device.region}.` : "No event has selected this device.",
   );
 }

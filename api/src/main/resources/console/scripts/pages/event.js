@@ -3,7 +3,6 @@
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatNumber, formatQuantity } from "../core/format.js";
-import { downloadFile } from "../core/navigation.js";
 import {
   renderBadge,
   renderButton,
@@ -14,6 +13,7 @@ import {
 } from "../views/components.js";
 import { renderEventPanel } from "../views/event-panel.js";
 import { renderEventState } from "../views/event-table.js";
+import { renderExportButton } from "../views/export-button.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 /** @import { LiveEvent } from "../model/monitor.js" */
@@ -46,8 +46,8 @@ export function createEventPage(context, parameters) {
       return [
         renderPageHeader(`Event ${eventId}`, event && `Revision ${event.revision} · Priority ${event.priority}`),
         renderResource(resource, (liveEvent) => [
-          renderEventPanel(context, liveEvent, resource.isStale()),
-          renderPanel("Regions", renderRegions(liveEvent.status)),
+          renderEventPanel(context, resource),
+          renderPanel("Regions", renderRegions(context, liveEvent.status)),
           renderPanel(
             showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
             renderRounds(context, liveEvent, showsChangesOnly, roundCount, showMoreRounds),
@@ -59,11 +59,14 @@ export function createEventPage(context, parameters) {
   };
 }
 
-/** @param {Api.EventStatus} status */
-function renderRegions(status) {
-  const rows = Object.entries(status.event.shares_mw).map(([name, shareMw]) => ({
+/**
+ * @param {Context} context
+ * @param {Api.EventStatus} status
+ */
+function renderRegions(context, status) {
+  const rows = [...Object.keys(status.event.shares_mw), ...status.event.left_out_regions].map((name) => ({
     name,
-    shareMw,
+    shareMw: status.event.shares_mw[name],
     live: status.regions.find((region) => region.region === name),
   }));
   const scale = status.event.target_mw;
@@ -71,10 +74,11 @@ function renderRegions(status) {
     ["Region", ({ name }) => html.strong(name)],
     [
       "State",
-      ({ name, live }) => [
-        !live && renderBadge("critical", "Cut off"),
-        live &&
-          (live.is_cancelled_locally ? renderBadge("warning", "Cancelled locally") : renderEventState(live.state)),
+      ({ name, shareMw, live }) => [
+        !live && (shareMw === undefined ? renderBadge("warning", "Left out") : renderBadge("critical", "Cut off")),
+        live?.is_cancelled_locally || status.event.locally_cancelled_regions.includes(name)
+          ? renderBadge("warning", "Cancelled locally")
+          : live && renderEventState(context, { ...status.event, state: live.state }, []),
         status.pending_regions.includes(name) && renderBadge("warning", "Pending"),
       ],
     ],
@@ -82,6 +86,14 @@ function renderRegions(status) {
     ["Measured (MW)", ({ live }) => formatQuantity(live?.measured_mw, scale), "number"],
     ["± 95% (MW)", ({ live }) => formatQuantity(live?.margin_mw, scale), "number"],
     ["Capacity (MW)", ({ live }) => formatQuantity(live?.capacity_mw, scale), "number"],
+    [
+      "Commanded (MW)",
+      ({ live }) => [
+        formatQuantity(live?.commanded_mw, scale),
+        live?.command_limit_mw !== undefined && html.small(`limit ${formatQuantity(live.command_limit_mw, scale)}`),
+      ],
+      "number",
+    ],
     ["Selected", ({ live }) => formatNumber(live?.selected_count), "number"],
     ["Commanded", ({ live }) => formatNumber(live?.assigned_count), "number"],
     ["Confirmed", ({ live }) => formatNumber(live?.confirmed_count), "number"],
@@ -123,9 +135,14 @@ function renderRounds(context, { status: { event }, history }, showsChangesOnly,
         "Devices",
         (round) =>
           changesDevices(round)
-            ? renderButton(
+            ? renderExportButton(
+                context,
                 "CSV",
-                () => downloadRoundDevices(context, event.event_id, round.region, round.round),
+                `${event.event_id}-${round.region}-round-${round.round}.csv`,
+                () =>
+                  context.api.readFile(
+                    encodePath`v1/events/${event.event_id}/regions/${round.region}/rounds/${round.round}/devices`,
+                  ),
                 "small",
               )
             : undefined,
@@ -138,19 +155,4 @@ function renderRounds(context, { status: { event }, history }, showsChangesOnly,
 /** @param {Api.RoundStatus} round */
 function changesDevices(round) {
   return round.added_count + round.released_count > 0;
-}
-
-/**
- * @param {Context} context
- * @param {string} eventId
- * @param {string} region
- * @param {number} round
- */
-async function downloadRoundDevices(context, eventId, region, round) {
-  try {
-    const text = await context.api.readText(encodePath`v1/events/${eventId}/regions/${region}/rounds/${round}/devices`);
-    downloadFile(`${eventId}-${region}-round-${round}.csv`, text);
-  } catch (error) {
-    context.showNotice("critical", `Cannot download round ${round}: ${/** @type {Error} */ (error).message}`);
-  }
 }

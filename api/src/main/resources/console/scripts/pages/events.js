@@ -30,6 +30,8 @@ export function createEventsPage(context) {
 
 /** @param {Context} context */
 export function renderNewEventLink(context) {
-  const label = context.hasRole("dispatcher") ? "New event" : "Preview an event";
-  return context.isCenter && html.a({ class: "button primary", href: createAddress("new-event") }, label);
+  const label = context.hasPermission("dispatch_events") ? "New event" : "Preview an event";
+  return (
+    context.canOpenPage("new-event") && html.a({ class: "button primary", href: createAddress("new-event") }, label)
+  );
 }

@@ -1,8 +1,9 @@
 /** @file The form for a new event, beside its preview. */
 
+import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
-import { formatConstant, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
-import { openCreateDialog, renderPreviewSummary } from "../dialogs/create-event.js";
+import { formatConstant, formatDuration, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
+import { openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
 import {
   renderButton,
   renderCallout,
@@ -11,10 +12,23 @@ import {
   renderPanel,
   renderTable,
 } from "../views/components.js";
-import { renderCheckboxes, renderField, renderForm } from "../views/forms.js";
+import {
+  MAX_DURATION_MINUTES,
+  RAMP_INPUT,
+  renderCheckboxes,
+  renderField,
+  renderForm,
+  TARGET_INPUT,
+  TEXT_INPUT,
+  TIME_INPUT,
+} from "../views/forms.js";
 
 /** @import { Context, Page } from "../core/context.js" */
+/** @import { Resource } from "../core/resource.js" */
 /** @import { FormValues } from "../views/forms.js" */
+
+/** A preview costs each region a pass over its devices, so it is repeated only while its confirmation is open. */
+const PREVIEW_INTERVAL_MILLIS = 30_000;
 
 /** @type {Api.DeviceDetails["device_type"][]} */
 const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
@@ -24,7 +38,7 @@ const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
  * @returns {Page}
  */
 export function createNewEventPage(context) {
-  /** @type {{ request?: Api.EventRequest, preview?: Api.EventPreview, error?: Error }} */
+  /** @type {{ request?: Api.EventRequest, preview?: Resource<Api.EventPreview>, error?: Error }} */
   let state = {};
 
   /** An edit discards the preview, so that the event that is created is always the one that the form shows. */
@@ -41,7 +55,11 @@ export function createNewEventPage(context) {
     try {
       attempt.request = createRequest(context, values);
       context.renderConsole();
-      attempt.preview = await context.api.readJson("v1/event-previews", attempt.request);
+      attempt.preview = context.createResource(
+        () => context.api.readJson("v1/event-previews", attempt.request),
+        PREVIEW_INTERVAL_MILLIS,
+      );
+      await attempt.preview.fetchCurrentValue();
     } catch (error) {
       attempt.error = /** @type {Error} */ (error);
     }
@@ -50,16 +68,22 @@ export function createNewEventPage(context) {
 
   const renderPreviewPanel = () => {
     const { request, preview, error } = state;
-    if (request && preview) {
+    if (request && preview?.value) {
       return renderPanel(
-        "Preview",
-        renderPreview(context, preview),
-        context.hasRole("dispatcher") &&
+        ["Preview", html.small({ "aria-live": "off" }, `quoted ${formatDuration(preview.getAgeMillis())} ago`)],
+        html.div(
+          { "aria-live": "off" },
+          renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis())),
+        ),
+        context.hasPermission("dispatch_events") &&
           renderButton("Create event…", () => openCreateDialog(context, request, preview), "primary"),
       );
     }
     const note = request ? "Asking the regions…" : "Enter a target and choose Preview. A preview commands no device.";
-    return renderPanel("Preview", error ? renderCallout("critical", error.message) : renderNote(note));
+    return renderPanel(
+      "Preview",
+      error ? renderCallout("critical", localizeMessage(error.message, context.timeZone)) : renderNote(note),
+    );
   };
 
   return {
@@ -80,12 +104,19 @@ export function createNewEventPage(context) {
 
 /** @param {Context} context */
 function renderFields(context) {
-  const decimal = { type: "number", step: "any" };
   return [
-    renderField("Target (MW)", { ...decimal, name: "target", min: 0.001, required: true }),
-    renderField("Duration (min)", { ...decimal, name: "duration", min: 0.1, value: 60, required: true }),
-    renderField(`Start (${context.timeZone.id})`, { type: "datetime-local", name: "start" }, "Blank: now."),
-    renderField("Name", { name: "name" }),
+    renderField("Target (MW)", { ...TARGET_INPUT, name: "target" }),
+    renderField("Duration (min)", {
+      type: "number",
+      step: "any",
+      name: "duration",
+      min: 0.1,
+      max: MAX_DURATION_MINUTES,
+      value: 60,
+      required: true,
+    }),
+    renderField(`Start (${context.timeZone.id})`, { ...TIME_INPUT, name: "start" }, "Blank: now."),
+    renderField("Name", { ...TEXT_INPUT, name: "name" }),
     renderCheckboxes(
       "Regions",
       "regions",
@@ -98,9 +129,13 @@ function renderFields(context) {
     ),
     renderField("Substations", { name: "substations" }, "Separated by commas. Blank: all."),
     renderField("Feeders", { name: "feeders" }, "Separated by commas. Blank: all."),
-    renderField("Restore window (min)", { ...decimal, name: "window", min: 0, max: 120 }, "Blank: the default."),
-    renderField("Ramp-in (min)", { ...decimal, name: "ramp", min: 0, max: 120 }, "Before a scheduled start."),
-    renderField("Priority", { type: "number", name: "priority", min: 0, max: 100 }, "0 to 100. Blank: 50."),
+    renderField("Restore window (min)", { ...RAMP_INPUT, name: "window" }, "Blank: the default."),
+    renderField("Ramp-in (min)", { ...RAMP_INPUT, name: "ramp" }, "Before a scheduled start."),
+    renderField(
+      "Priority",
+      { type: "number", name: "priority", min: 0, max: 100 },
+      "0 to 100. Blank: 50. From 90 it is an emergency, which may shrink the control group.",
+    ),
     renderField("Event ID", { name: "event" }, "Blank: generated."),
     html.button({ class: "primary" }, "Preview"),
   ];
@@ -144,7 +179,7 @@ function renderPreview(context, preview) {
   const scale = preview.capacity_mw;
   return [
     renderPreviewSummary(context, preview),
-    preview.warnings.map((warning) => renderCallout("warning", warning)),
+    preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
     renderTable("Shares", preview.regions, [
       ["Region", (quote) => html.strong(quote.region)],
       ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],

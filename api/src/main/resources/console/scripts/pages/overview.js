@@ -7,6 +7,7 @@ import {
   formatNumber,
   formatPercent,
   formatQuantity,
+  formatSum,
   formatTarget,
   sumValues,
 } from "../core/format.js";
@@ -52,7 +53,7 @@ export function createOverviewPage(context) {
           liveEvents.map((resource) =>
             html.div(
               { "data-key": resource.value?.status.event.event_id },
-              renderResource(resource, (liveEvent) => renderEventPanel(context, liveEvent, resource.isStale())),
+              renderResource(resource, () => renderEventPanel(context, resource)),
             ),
           ),
         ),
@@ -76,7 +77,12 @@ function renderVerdictTable(context) {
     ["Event", ({ event }) => renderLink(event.name ?? event.event_id, "event", { event: event.event_id }), "wrap"],
     ["Verdict", ({ verdict }) => renderBadge(verdict.tone, verdict.headline)],
     ["Detail", ({ verdict }) => verdict.detail, "wrap"],
-    ["Measured", (row) => `${formatQuantity(row.measured_mw, row.event.target_mw)} MW`, "number"],
+    [
+      "Measured",
+      (row) =>
+        `${formatQuantity(row.unreachable_regions.length > 0 ? undefined : row.measured_mw, row.event.target_mw)} MW`,
+      "number",
+    ],
     ["Target", ({ event }) => formatTarget(event.target_mw), "number"],
   ]);
 }
@@ -88,7 +94,7 @@ function renderVerdictTable(context) {
 function renderHealth(context, regions) {
   const readyCount = regions.filter((region) => region.state === "ready").length;
   const reachableRegions = regions.filter((region) => region.state !== "unreachable");
-  const deviceCount = sumValues(regions, (region) => region.device_count);
+  const deviceCount = sumValues(reachableRegions, (region) => region.device_count);
   const onlineCount = sumValues(reachableRegions, (region) => region.online_count);
   /** @type {(region: Api.ClusterHealthRegion, text: string) => Element} */
   const markIfStale = (region, text) => html.span({ class: region.state === "unreachable" && "stale-value" }, text);
@@ -96,14 +102,14 @@ function renderHealth(context, regions) {
     context.isCenter &&
       renderFigures([
         ["Regions ready", `${readyCount} of ${regions.length}`],
-        ["Enrolled", formatNumber(deviceCount), "devices"],
+        ["Enrolled", formatSum(regions.map((region) => region.device_count)), "devices"],
         [
           reachableRegions.length < regions.length ? "Online, partial" : "Online",
-          formatNumber(onlineCount),
+          formatSum(regions.map((region) => (region.state === "unreachable" ? undefined : region.online_count))),
           `${formatPercent(onlineCount, deviceCount)} heard in the last 90 s`,
         ],
-        ["Exempt", formatNumber(sumValues(regions, (region) => region.exempt_count)), "devices"],
-        ["Opted out", formatNumber(sumValues(regions, (region) => region.opted_out_count)), "devices"],
+        ["Exempt", formatSum(regions.map((region) => region.exempt_count)), "devices"],
+        ["Opted out", formatSum(regions.map((region) => region.opted_out_count)), "devices"],
       ]),
     renderTable("Regions", regions, [
       ["Region", (region) => html.strong(region.region)],

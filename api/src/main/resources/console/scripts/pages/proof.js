@@ -18,6 +18,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import { renderReadings } from "../views/readings.js";
+import { renderSupersededNotice } from "./result.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 
@@ -44,6 +45,7 @@ export function createProofPage(context, parameters) {
             renderLink(`Event ${eventId}, version ${version}`, "result", { event: eventId, version }),
         ),
         renderResource(resource, (checked) => [
+          renderSupersededNotice(checked.event.manifest, checked.versions, "proof", { device: deviceId }),
           html.div({ class: "columns" }, renderRow(checked), renderChecks(checked)),
           renderReadings(context, checked.proof, checked.manifest),
           renderPanel(
@@ -84,7 +86,7 @@ async function fetchProof({ api }, eventId, deviceId, versionNumber) {
     try {
       /** @type {Api.DeviceProof} */
       const proof = await api.readJson(getVersionPath(manifest) + encodePath`/proof?device_id=${deviceId}`);
-      return { event, manifest, proof, checks: await checkProof(proof, event) };
+      return { event, versions, manifest, proof, checks: await checkProof(proof, event) };
     } catch (error) {
       if (!(error instanceof ApiError && error.hasType("not-found"))) {
         failure = error;
@@ -101,6 +103,11 @@ function renderRow({ proof: { row }, manifest }) {
     renderProperties([
       ["Shed", html.strong(`${formatNumber(row.shed_wh)} Wh`)],
       ["Metered", `${formatNumber(row.metered_wh)} Wh`],
+      [
+        "Shed in ramps",
+        row.ramps &&
+          `${formatNumber(row.ramps.ramp_in_shed_wh)} Wh before the window, ${formatNumber(row.ramps.ramp_out_shed_wh)} Wh after`,
+      ],
       ["Rebound", `${formatNumber(row.rebound_wh)} Wh`],
       [
         "Group",
@@ -122,7 +129,7 @@ function renderRow({ proof: { row }, manifest }) {
 /** @param {CheckedProof} checked */
 function renderChecks({ event, proof, checks }) {
   const fileName = `proof-${event.manifest.event_id}-v${event.manifest.version}.json`;
-  const saveProof = () => downloadFile(fileName, JSON.stringify({ event_manifest: event.signed, device: proof }));
+  const saveProof = () => downloadFile(fileName, [JSON.stringify({ event_manifest: event.signed, device: proof })]);
   return renderPanel(
     "Hashes, recomputed in this browser",
     [

@@ -2,10 +2,12 @@
 
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
-import { formatConstant, formatKilowattHours, formatNumber } from "../core/format.js";
+import { formatConstant, formatKilowattHours, formatNumber, UNKNOWN } from "../core/format.js";
 import { createAddress } from "../core/navigation.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { openFormDialog } from "../dialogs/dialog.js";
+import { EventCatalog } from "../model/event-catalog.js";
+import { fetchRowsAsCsv } from "../model/result-rows.js";
 import { findVersion } from "../model/row-changes.js";
 import {
   renderButton,
@@ -18,8 +20,9 @@ import {
   renderResource,
   renderTable,
 } from "../views/components.js";
-import { renderDeviceSearch, renderField } from "../views/forms.js";
-import { createVersionColumns, formatInterval } from "../views/result-columns.js";
+import { renderExportButton } from "../views/export-button.js";
+import { renderField, renderSearchForm } from "../views/forms.js";
+import { createVersionColumns, describeCoverage, formatInterval } from "../views/result-columns.js";
 import { ResultDifferences } from "../views/result-differences.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -32,11 +35,13 @@ import { ResultDifferences } from "../views/result-differences.js";
  */
 export function createResultPage(context, parameters) {
   const eventId = parameters.get("event") ?? "";
+  const catalog = new EventCatalog(context.api);
   const path = encodePath`v1/events/${eventId}/results`;
   /** @type {Resource<{ versions: Api.ResultVersion[], selected?: Api.ResultVersion, differences?: ResultDifferences }>} */
   const result = context.createResource(async (previous) => {
     /** @type {Api.ResultResponsesVersions} */
     const { versions } = await context.api.readJson(path);
+    await catalog.loadEvents([eventId]);
     const selected = findVersion(versions, parameters.get("version"));
     const base = parameters.has("base")
       ? findVersion(versions, parameters.get("base"))
@@ -49,33 +54,48 @@ export function createResultPage(context, parameters) {
   }, SLOW_INTERVAL_MILLIS);
 
   const openRequestDialog = () =>
-    openFormDialog(
-      `Update the result of ${eventId}`,
-      "Compute",
-      () => renderField("Reason", { name: "reason" }, "Optional. A version is added only if the result has changed."),
-      async (values) => {
+    openFormDialog(context, {
+      title: `Update the result of ${eventId}`,
+      submitLabel: "Compute",
+      renderFields: () =>
+        renderField("Reason", { name: "reason" }, "Optional. A version is added only if the result has changed."),
+      onSubmit: async (values) => {
+        const request = { method: "POST", path, body: { reason: values.getText("reason") } };
         /** @type {Api.ResultVersion} */
-        const newest = await context.api.sendChange(
-          "POST",
-          path,
-          { reason: values.getText("reason") },
-          crypto.randomUUID(),
-        );
+        const newest = await context.api.sendChange(request, crypto.randomUUID());
         context.showNotice("good", `The newest version of ${eventId} is ${newest.event.manifest.version}.`);
         location.assign(createAddress("result", { event: eventId, version: newest.event.manifest.version }));
+        return undefined;
       },
+    });
+
+  const renderHeader = () => {
+    const event = catalog.findEvent(eventId);
+    const version = result.value?.selected;
+    const start = event && context.getEventTimeZone(event).formatDateTime(event.start);
+    const fileName = `${eventId}-${start?.slice(0, 10)}-version-${version?.event.manifest.version}.csv`;
+    return renderPageHeader(
+      ["Result of ", renderLink(event?.name ?? eventId, "event", { event: eventId })],
+      start && `${eventId} · started ${start}`,
+      [
+        event &&
+          version &&
+          context.hasPermission("read_readings") &&
+          renderExportButton(context, "Download CSV", fileName, (reportProgress) =>
+            fetchRowsAsCsv(context, event, version, reportProgress),
+          ),
+        context.hasPermission("request_results") && renderButton("Update result…", openRequestDialog),
+      ],
     );
+  };
 
   return {
     title: `Result of ${eventId}`,
-    resources: [result],
+    resources: [result, { refreshValue: () => result.value?.differences?.refreshValue() }],
     renderPage: () => [
-      renderPageHeader(
-        ["Result of ", renderLink(eventId, "event", { event: eventId })],
-        undefined,
-        context.hasRole("dispatcher") && renderButton("Update result…", openRequestDialog),
-      ),
+      renderHeader(),
       renderResource(result, ({ versions, selected, differences }) => [
+        selected && renderSupersededNotice(selected.event.manifest, versions, "result"),
         selected && renderVersion(context, selected, versions.at(-1)?.event.manifest.version),
         renderPanel("Versions", renderVersions(context, versions, selected)),
         differences?.renderDifferences(),
@@ -103,13 +123,27 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
         [
           "Verified shed",
           `${formatKilowattHours(totals.shed_wh)} kWh`,
-          totals.standard_error_wh > 0 && `${formatInterval(totals)} (95%)`,
+          formatInterval(totals) !== UNKNOWN && `${formatInterval(totals)} (95%)`,
+        ],
+        [
+          "Shed in ramps",
+          totals.ramps
+            ? `${formatKilowattHours(totals.ramps.ramp_in_shed_wh + totals.ramps.ramp_out_shed_wh)} kWh`
+            : UNKNOWN,
+          totals.ramps &&
+            `${formatKilowattHours(totals.ramps.ramp_in_shed_wh)} before the window, ${formatKilowattHours(totals.ramps.ramp_out_shed_wh)} after`,
         ],
         ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"],
         ["Devices", formatNumber(totals.treated_count), "selected by any round"],
         ["Control group", formatNumber(totals.control_count), "never commanded"],
         ["Missing intervals", formatNumber(totals.missing_interval_count), "credited with no shed"],
       ]),
+      renderNote(describeCoverage(totals).join(" · ")),
+      totals.reduced_holdout &&
+        renderCallout(
+          "warning",
+          `The emergency commanded ${formatNumber(totals.reduced_holdout.commanded_count)} devices of the control group, which widens the interval.`,
+        ),
       renderTable("Regional versions", regions, [
         ["Region", (regional) => html.strong(regional.manifest.region)],
         ["Version", (regional) => String(regional.manifest.version), "number"],
@@ -118,7 +152,11 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
       ]),
       flags.length > 0 && renderNote(`Flagged devices: ${flags.join(" · ")}`),
     ],
-    renderDeviceSearch("Show proof", "proof", { event: manifest.event_id, version: manifest.version }),
+    context.canOpenPage("proof") &&
+      renderSearchForm("Device ID", { name: "device", required: true }, "Show proof", "proof", {
+        event: manifest.event_id,
+        version: manifest.version,
+      }),
   );
 }
 
@@ -151,5 +189,23 @@ function renderVersions(context, versions, selected) {
       ],
     ],
     "No version yet. The first is computed some minutes after the event ends, or on request.",
+  );
+}
+
+/**
+ * @param {Api.EventManifest} manifest
+ * @param {Api.ResultVersion[]} versions
+ * @param {string} pageName of the link to the newest version
+ * @param {Record<string, string>} [parameters]
+ */
+export function renderSupersededNotice({ event_id: event, version }, versions, pageName, parameters) {
+  const newestVersion = versions.at(-1)?.event.manifest.version ?? version;
+  return (
+    newestVersion !== version &&
+    renderCallout("warning", [
+      `Version ${version} is superseded by `,
+      renderLink(`version ${newestVersion}`, pageName, { ...parameters, event, version: newestVersion }),
+      ".",
+    ])
   );
 }

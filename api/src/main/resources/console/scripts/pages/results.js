@@ -1,5 +1,8 @@
 /** @file The newest result of every event. */
 
+import { html } from "../core/dom.js";
+import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
+import { EventCatalog } from "../model/event-catalog.js";
 import { renderLink, renderPageHeader, renderPanel, renderTable } from "../views/components.js";
 import { PagedList } from "../views/paged-list.js";
 import { createVersionColumns } from "../views/result-columns.js";
@@ -11,8 +14,24 @@ import { createVersionColumns } from "../views/result-columns.js";
  * @returns {Page}
  */
 export function createResultsPage(context) {
+  const catalog = new EventCatalog(context.api);
+  /** @param {string} eventId */
+  const renderEvent = (eventId) => {
+    const event = catalog.findEvent(eventId);
+    return [
+      renderLink(event?.name ?? eventId, "result", { event: eventId }),
+      event &&
+        html.small(
+          [event.name && eventId, context.getEventTimeZone(event).formatDateTime(event.start)]
+            .filter(Boolean)
+            .join(" · "),
+        ),
+    ];
+  };
   /** @type {PagedList<Api.ResultVersion>} */
-  const versions = new PagedList(context, "v1/results?limit=25");
+  const versions = new PagedList(context, "v1/results?limit=25", SLOW_INTERVAL_MILLIS, (items) =>
+    catalog.loadEvents(items.map(({ event }) => event.manifest.event_id)),
+  );
   return {
     title: "Results",
     resources: [versions],
@@ -25,7 +44,7 @@ export function createResultsPage(context) {
             "Results",
             items.map((version) => version.event),
             [
-              ["Event", ({ manifest }) => renderLink(manifest.event_id, "result", { event: manifest.event_id })],
+              ["Event", ({ manifest }) => renderEvent(manifest.event_id), "wrap"],
               ["Version", ({ manifest }) => String(manifest.version), "number"],
               ...createVersionColumns(context),
             ],

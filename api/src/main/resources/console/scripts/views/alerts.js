@@ -38,6 +38,20 @@ export function renderRegionLinks(context, region) {
   return renderSiteLinks(region, context.session.regions.find((site) => site.region === region)?.urls ?? []);
 }
 
+/**
+ * Renders links to the consoles that can replace this node's.
+ *
+ * @param {Context} context
+ */
+export function renderFallbackLinks({ session, isCenter }) {
+  return [
+    session.regions
+      .filter(({ region }) => isCenter || region === session.site)
+      .map(({ region, urls }) => renderSiteLinks(region, urls)),
+    renderSiteLinks("center", session.center_urls),
+  ];
+}
+
 /** @param {Context} context */
 function renderStaleAlert(context) {
   const { monitor, session } = context;
@@ -47,12 +61,7 @@ function renderStaleAlert(context) {
     `No current data from ${session.node_id}`,
     `${resource.error?.message ?? "The node has not answered."} What you see may be out of date.`,
     resource.value && `Last update ${formatDuration(resource.getAgeMillis())} ago`,
-    [
-      renderSiteLinks("center", session.center_urls),
-      session.regions
-        .filter(({ region }) => context.isCenter || region === session.site)
-        .map(({ region, urls }) => renderSiteLinks(region, urls)),
-    ],
+    renderFallbackLinks(context),
   );
 }
 

@@ -47,7 +47,7 @@ export function renderEventChart(context, liveEvent) {
       ["target", "Target"],
       ["measured", "Measured"],
       ["interval", "95% interval"],
-      partialRuns.length > 0 && ["partial", "Some regions missing"],
+      partialRuns.length > 0 && ["partial", "Total unknown; measured regions only"],
       ["added", "Devices added"],
       ["released", "Devices released"],
     ]),

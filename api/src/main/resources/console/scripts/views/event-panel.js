@@ -2,45 +2,53 @@
 
 import { html } from "../core/dom.js";
 import {
-  formatCount,
   formatDuration,
-  formatNumber,
+  formatEventCount,
   formatPercent,
   formatQuantity,
   formatScope,
   formatTarget,
-  sumValues,
-  UNKNOWN,
 } from "../core/format.js";
 import { openAmendDialog } from "../dialogs/amend-event.js";
 import { openCancelDialog } from "../dialogs/cancel-events.js";
 import { isDispatching } from "../model/round-history.js";
 import { assessEvent, computeMarginMw } from "../model/verdict.js";
-import { renderButton, renderFigures, renderLink, renderPanel, renderProperties } from "./components.js";
+import { renderButton, renderCallout, renderFigures, renderLink, renderPanel, renderProperties } from "./components.js";
 import { renderEventChart } from "./event-chart.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { LiveEvent } from "../model/monitor.js" */
+/** @import { Resource } from "../core/resource.js" */
+
+/** @type {Record<Api.EventStatus["alarms"][number], string>} */
+const ALARM_DESCRIPTIONS = {
+  command_limit:
+    "commanded load is at its limit, so devices do not respond or meters are wrong. Check the load at the substations before you amend the limit",
+  off_target: "the measured shed stays over 10% from the target",
+  shed_unknown: "too few devices report to measure the shed, so none is added",
+  no_reported_load: "a group of thermostats reports almost no load, and is not selected from",
+};
 
 /**
  * @param {Context} context
- * @param {LiveEvent} liveEvent
- * @param {boolean} isStale
+ * @param {Resource<LiveEvent>} resource has a value
  */
-export function renderEventPanel(context, liveEvent, isStale) {
+export function renderEventPanel(context, resource) {
+  const liveEvent = /** @type {LiveEvent} */ (resource.value);
   const { status } = liveEvent;
   const { event } = status;
   const nowMillis = context.getNowMillis();
-  const verdict = assessEvent(liveEvent, isStale, nowMillis);
+  const verdict = assessEvent(liveEvent, resource.isStale(), nowMillis);
   const timeZone = context.getEventTimeZone(event);
   const remainingTime = event.state === "active" ? ` · in ${formatDuration(Date.parse(event.end) - nowMillis)}` : "";
   const pendingNote = status.pending_regions.length > 0 ? ` · pending in ${status.pending_regions.join(", ")}` : "";
   return renderPanel(
     [
       renderLink(event.name ?? event.event_id, "event", { event: event.event_id }),
-      html.small([event.name && event.event_id, formatScope(event.scope)].filter(Boolean).join(" · ")),
+      html.small([event.name && event.event_id, formatScope(event)].filter(Boolean).join(" · ")),
     ],
     [
+      renderAlarms(status),
       html.div(
         { class: "event-body" },
         html.div(
@@ -62,7 +70,17 @@ export function renderEventPanel(context, liveEvent, isStale) {
         html.p({ class: "stale-note" }, `These counts lack ${status.unreachable_regions.join(", ")}.`),
       renderCounts(status),
     ],
-    renderActions(context, status),
+    renderActions(context, resource, status),
+  );
+}
+
+/** @param {Api.EventStatus} status */
+function renderAlarms({ alarms, regions }) {
+  return html.div(
+    alarms.map((alarm) => {
+      const names = regions.filter((region) => region.alarms.includes(alarm)).map(({ region }) => region);
+      return renderCallout("critical", `Alarm in ${names.join(", ")}: ${ALARM_DESCRIPTIONS[alarm]}.`);
+    }),
   );
 }
 
@@ -77,7 +95,10 @@ function renderMeasurement(context, status) {
     [
       label,
       [formatQuantity(status.measured_mw, targetMw), html.small(" MW")],
-      status.measured_mw !== undefined && `± ${formatQuantity(computeMarginMw(status), targetMw)} (95%)`,
+      [
+        status.measured_mw !== undefined && `± ${formatQuantity(computeMarginMw(status), targetMw)} (95%)`,
+        Boolean(status.estimated_mw) && html.p(`of which ${formatQuantity(status.estimated_mw, targetMw)} estimated`),
+      ],
     ],
     [
       context.isCenter ? "Target" : "Region's share",
@@ -88,38 +109,41 @@ function renderMeasurement(context, status) {
 }
 
 /** @param {Api.EventStatus} status */
-function renderCounts({ regions, assigned_count: assignedCount, confirmed_count: confirmedCount }) {
-  /** @param {(region: Api.RegionEventStatus) => number} getCount */
-  const formatSum = (getCount) => (regions.length > 0 ? formatNumber(sumValues(regions, getCount)) : UNKNOWN);
-  const homeCount = sumValues(regions, (region) => region.assigned_home_count);
+function renderCounts(status) {
+  const { assigned_count: assignedCount, confirmed_count: confirmedCount } = status;
   return renderFigures([
-    ["Selected", formatSum((region) => region.selected_count), "by any round"],
-    ["Commanded now", formatSum((region) => region.assigned_count), `in ${formatCount(homeCount, "home")}`],
+    ["Selected", formatEventCount(status, "selected_count"), "by any round"],
+    [
+      "Commanded now",
+      formatEventCount(status, "assigned_count"),
+      `homes: ${formatEventCount(status, "assigned_home_count")}`,
+    ],
     [
       "Confirmed",
-      formatSum((region) => region.confirmed_count),
+      formatEventCount(status, "confirmed_count"),
       assignedCount > 0 && `${formatPercent(confirmedCount, assignedCount)} of commanded`,
     ],
-    ["Curtailed", formatSum((region) => region.curtailed_count), "as last reported"],
-    ["Opted out", formatSum((region) => region.opted_out_count), "since selection"],
-    ["Releases unconfirmed", formatSum((region) => region.unconfirmed_release_count)],
+    ["Curtailed", formatEventCount(status, "curtailed_count"), "as last reported"],
+    ["Opted out", formatEventCount(status, "opted_out_count"), "since selection"],
+    ["Releases unconfirmed", formatEventCount(status, "unconfirmed_release_count")],
   ]);
 }
 
 /**
  * @param {Context} context
+ * @param {Resource<LiveEvent>} resource
  * @param {Api.EventStatus} status
  */
-function renderActions(context, status) {
+function renderActions(context, resource, status) {
   const { event } = status;
-  const canChange = context.hasRole("dispatcher");
+  const canChange = context.hasPermission("dispatch_events");
   const hasDevicesToRelease = isDispatching(event.state) || event.state === "restoring" || status.assigned_count > 0;
   return [
     context.isCenter && !isDispatching(event.state) && renderLink("Results", "result", { event: event.event_id }),
     canChange &&
       context.isCenter &&
       isDispatching(event.state) &&
-      renderButton("Amend…", () => openAmendDialog(context, status)),
-    canChange && hasDevicesToRelease && renderButton("Cancel event…", () => openCancelDialog(context, status)),
+      renderButton("Amend…", () => openAmendDialog(context, resource)),
+    canChange && hasDevicesToRelease && renderButton("Cancel event…", () => openCancelDialog(context, resource)),
   ];
 }

@@ -1,7 +1,8 @@
 /** @file A table of events. */
 
 import { html } from "../core/dom.js";
-import { formatConstant, formatScope, formatTarget } from "../core/format.js";
+import { formatScope, formatTarget } from "../core/format.js";
+import { describeState } from "../model/verdict.js";
 import { renderBadge, renderLink, renderTable } from "./components.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -18,9 +19,9 @@ export function renderEventTable(context, label, events) {
     [
       ["Event", (event) => renderLink(event.event_id, "event", { event: event.event_id })],
       context.isCenter && ["Name", (event) => event.name, "wrap"],
-      ["State", (event) => renderEventState(event.state)],
+      ["State", (event) => renderEventState(context, event)],
       ["Target", (event) => formatTarget(event.target_mw), "number"],
-      ["Scope", (event) => formatScope(event.scope), "wrap"],
+      ["Scope", (event) => formatScope(event), "wrap"],
       ["Start", (event) => context.getEventTimeZone(event).formatDateTime(event.start)],
       ["End", (event) => context.getEventTimeZone(event).formatDateTime(event.end)],
       ["Hard end", (event) => context.getEventTimeZone(event).formatDateTime(event.hard_end)],
@@ -29,9 +30,16 @@ export function renderEventTable(context, label, events) {
   );
 }
 
-/** @param {Api.EventSummary["state"]} state */
-export function renderEventState(state) {
-  return state === "ended" || state === "cancelled"
-    ? html.span({ class: "muted" }, formatConstant(state))
-    : renderBadge("neutral", formatConstant(state));
+/**
+ * @param {Context} context
+ * @param {Api.EventSummary} event
+ * @param {string[]} [pendingRegions]
+ */
+export function renderEventState(context, event, pendingRegions = context.monitor.listPendingRegions(event.event_id)) {
+  const { tone, headline } = describeState(event, pendingRegions.length > 0, context.getNowMillis());
+  const isFinished = tone === "neutral" && (event.state === "ended" || event.state === "cancelled");
+  return [
+    isFinished ? html.span({ class: "muted" }, headline) : renderBadge(tone, headline),
+    pendingRegions.length > 0 && html.small(`Not yet in effect in ${pendingRegions.join(", ")}`),
+  ];
 }

@@ -5,6 +5,13 @@ import { createAddress } from "../core/navigation.js";
 
 /** @import { Attributes, Child } from "../core/dom.js" */
 
+// The API's limits, in the units of the forms.
+export const MAX_DURATION_MINUTES = 10_080;
+export const TARGET_INPUT = { type: "number", step: "any", min: 0.001, max: 1_000_000, required: true };
+export const RAMP_INPUT = { type: "number", step: "any", min: 0, max: 120 };
+export const TIME_INPUT = { type: "datetime-local", min: "2000-01-02T00:00", max: "2098-12-31T00:00" };
+export const TEXT_INPUT = { maxlength: 500 };
+
 /**
  * @param {string} label
  * @param {Attributes} attributes those of the input
@@ -66,17 +73,20 @@ export function renderForm(className, onSubmit, content) {
 }
 
 /**
- * Renders a form that opens `pageName` with the typed identifier as its parameter `device`.
+ * Renders a form that opens `pageName` with the typed text as the parameter `input.name`.
  *
+ * @param {string} label
+ * @param {Attributes & { name: string }} input
  * @param {string} buttonLabel
  * @param {string} pageName
- * @param {Record<string, string | number>} parameters
+ * @param {Record<string, string | number>} [parameters]
  */
-export function renderDeviceSearch(buttonLabel, pageName, parameters) {
+export function renderSearchForm(label, input, buttonLabel, pageName, parameters) {
   return renderForm(
     "inline-form",
-    (values) => location.assign(createAddress(pageName, { ...parameters, device: values.getText("device") ?? "" })),
-    [renderField("Device ID", { name: "device", required: true }), html.button(buttonLabel)],
+    (values) =>
+      location.assign(createAddress(pageName, { ...parameters, [input.name]: values.getText(input.name) ?? "" })),
+    [renderField(label, input), html.button(buttonLabel)],
   );
 }
 

@@ -13,6 +13,8 @@ import { renderButton, renderResource } from "./components.js";
 export class PagedList {
   #context;
   #path;
+  #intervalMillis;
+  #loadRelated;
   /** @type {string[]} */
   #cursors = [];
   /** @type {Resource<{ items: T[], next_cursor?: string }>} */
@@ -21,8 +23,12 @@ export class PagedList {
   /**
    * @param {Context} context
    * @param {string} path has a query, with at least `limit`
+   * @param {number} [intervalMillis] `Infinity` for a search, which may scan millions of records
+   * @param {(items: T[]) => Promise<void>} [loadRelated] completes before a page is shown
    */
-  constructor(context, path) {
+  constructor(context, path, intervalMillis = SLOW_INTERVAL_MILLIS, loadRelated = async () => {}) {
+    this.#loadRelated = loadRelated;
+    this.#intervalMillis = intervalMillis;
     this.#context = context;
     this.#path = path;
     this.#page = this.#createPage();
@@ -57,6 +63,10 @@ export class PagedList {
   #createPage() {
     const cursor = this.#cursors.at(-1);
     const path = this.#path + (cursor === undefined ? "" : encodePath`&cursor=${cursor}`);
-    return this.#context.createResource(() => this.#context.api.readJson(path), SLOW_INTERVAL_MILLIS);
+    return this.#context.createResource(async () => {
+      const page = await this.#context.api.readJson(path);
+      await this.#loadRelated(page.items);
+      return page;
+    }, this.#intervalMillis);
   }
 }

@@ -1,42 +1,26 @@
 /** @file A device's metered energy and baseline in each interval of an event and its rebound period. */
 
 import { html } from "../core/dom.js";
-import { formatCount, formatNumber } from "../core/format.js";
+import { formatCount, formatNumber, sumValues } from "../core/format.js";
+import { listProofIntervals } from "../model/proof-intervals.js";
 import { Chart, renderLegend } from "./chart.js";
-import { renderNote, renderPanel, renderTable } from "./components.js";
+import { renderFigures, renderNote, renderPanel, renderTable } from "./components.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Point } from "./chart.js" */
-
-/** @type {[bit: number, label: string][]} */
-const READING_FLAGS = [
-  [2, "Conflict"],
-  [4, "Impossible"],
-  [8, "Corrected"],
-];
 
 /**
  * @param {Context} context
  * @param {Api.DeviceProof} proof
  * @param {Api.RegionalManifest} manifest
  */
-export function renderReadings(context, { readings, baseline_wh: baselines }, { parameters, region }) {
+export function renderReadings(context, proof, { parameters, region }) {
   const timeZone = context.getTimeZone(region);
   const intervalMillis = parameters.interval_seconds * 1000;
   const startMillis = Date.parse(parameters.window_start);
   const endMillis = Date.parse(parameters.window_end);
-  const indexesByOffset = new Map(readings.interval_offsets.map((offset, index) => [offset, index]));
-  const intervals = baselines
-    .map((baselineWh, offset) => {
-      const index = indexesByOffset.get(offset) ?? -1;
-      return {
-        timeMillis: startMillis + offset * intervalMillis,
-        baselineWh: /** @type {number | null} */ (baselineWh) ?? undefined,
-        meteredWh: readings.energy_wh[index],
-        flags: READING_FLAGS.filter(([bit]) => (readings.flags[index] ?? 0) & bit).map(([, label]) => label),
-      };
-    })
-    .filter(({ timeMillis, meteredWh }) => timeMillis < endMillis || meteredWh !== undefined);
+  const intervals = listProofIntervals(proof, parameters);
+  const sumWh = sumValues(intervals, (interval) => interval.shedWh);
   const chart = new Chart(
     startMillis,
     (intervals.at(-1)?.timeMillis ?? startMillis) + intervalMillis,
@@ -52,7 +36,7 @@ export function renderReadings(context, { readings, baseline_wh: baselines }, { 
             [timeMillis + intervalMillis, value],
           ],
     );
-  const historyCount = readings.interval_offsets.filter((offset) => offset < 0).length;
+  const historyCount = proof.readings.interval_offsets.filter((offset) => offset < 0).length;
   return renderPanel("Readings", [
     html.div(
       { class: "chart" },
@@ -71,12 +55,17 @@ export function renderReadings(context, { readings, baseline_wh: baselines }, { 
       { class: "scrolling" },
       renderTable("Readings", intervals, [
         ["Interval start", ({ timeMillis }) => timeZone.formatDateTime(timeMillis)],
-        ["Period", ({ timeMillis }) => (timeMillis < endMillis ? "Event" : "Rebound")],
+        ["Period", ({ period }) => period],
         ["Baseline (Wh)", ({ baselineWh }) => formatNumber(baselineWh, 1), "number"],
         ["Metered (Wh)", ({ meteredWh }) => formatNumber(meteredWh), "number"],
-        ["Flags", ({ flags, meteredWh }) => (meteredWh === undefined ? "Missing" : flags.join(", ") || undefined)],
+        ["Shed (Wh)", ({ shedWh }) => formatNumber(shedWh, 1), "number"],
+        ["Notes", ({ notes }) => notes.join(", ") || undefined],
       ]),
     ),
+    renderFigures([
+      ["Sum of the intervals", `${formatNumber(sumWh, 1)} Wh`],
+      ["Shed", `${formatNumber(proof.row.shed_wh)} Wh`, "rounded to an adjacent whole Wh"],
+    ]),
     historyCount > 0 && renderNote(`The proof file also has ${formatCount(historyCount, "earlier reading")}.`),
   ]);
 }

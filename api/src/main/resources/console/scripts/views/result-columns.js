@@ -1,6 +1,14 @@
 /** @file The columns that every table of result versions has. */
 
-import { formatConstant, formatKilowattHours, formatNumber, UNKNOWN } from "../core/format.js";
+import { html } from "../core/dom.js";
+import {
+  formatConstant,
+  formatCount,
+  formatKilowattHours,
+  formatNumber,
+  formatPercent,
+  UNKNOWN,
+} from "../core/format.js";
 import { renderBadge, renderHash } from "./components.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -23,6 +31,7 @@ export function createVersionColumns(context) {
     ],
     ["Shed (kWh)", ({ manifest }) => formatKilowattHours(manifest.totals.shed_wh), "number"],
     ["95% interval (kWh)", ({ manifest }) => formatInterval(manifest.totals), "number"],
+    ["Coverage", ({ manifest }) => describeCoverage(manifest.totals).map((text) => html.small(text)), "wrap"],
     ["Devices", ({ manifest }) => formatNumber(manifest.totals.treated_count), "number"],
     ["Published", ({ manifest }) => context.timeZone.formatDateTime(manifest.published_at)],
     ["Hash", ({ hash }) => renderHash(hash)],
@@ -35,7 +44,26 @@ export function createVersionColumns(context) {
  * @param {Api.ResultTotals} totals
  */
 export function formatInterval(totals) {
-  return totals.standard_error_wh > 0
+  return totals.standard_error_wh > 0 || (totals.degrees_of_freedom ?? 0) > 0
     ? `${formatKilowattHours(totals.shed_low_wh)} to ${formatKilowattHours(totals.shed_high_wh)}`
     : UNKNOWN;
+}
+
+/**
+ * Returns what a total and its interval rest on.
+ *
+ * @param {Api.ResultTotals} totals of format version 1 have no coverage
+ */
+export function describeCoverage({ coverage, missing_interval_count: missingCount }) {
+  if (!coverage) {
+    return [formatCount(missingCount, "missing interval")];
+  }
+  return [
+    coverage.expected_interval_count > 0 &&
+      `${formatPercent(coverage.measured_interval_count, coverage.expected_interval_count)} of intervals measured`,
+    coverage.unfinished_interval_count > 0 && "The last interval had not ended",
+    coverage.estimated_shed_wh !== 0 && `${formatKilowattHours(coverage.estimated_shed_wh)} kWh estimated from runtime`,
+    coverage.no_margin_device_count > 0 &&
+      `No 95% interval for ${formatKilowattHours(coverage.no_margin_shed_wh)} kWh of ${formatCount(coverage.no_margin_device_count, "device")}`,
+  ].filter((text) => text !== false);
 }

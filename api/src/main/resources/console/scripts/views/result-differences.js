@@ -2,19 +2,30 @@
 
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatKilowattHours, formatNumber } from "../core/format.js";
-import { fetchRowChanges } from "../model/row-changes.js";
-import { renderButton, renderFigures, renderLink, renderPanel, renderResource, renderTable } from "./components.js";
+import { computeDifferenceWh, fetchRowChanges } from "../model/row-changes.js";
+import {
+  renderButton,
+  renderCallout,
+  renderFigures,
+  renderLink,
+  renderNote,
+  renderPanel,
+  renderResource,
+  renderTable,
+} from "./components.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
 /** @import { RowChanges } from "../model/row-changes.js" */
 
-const ROWS_PER_STEP = 25;
+const INITIAL_ROW_COUNT = 25;
 
 export class ResultDifferences {
   #base;
   #version;
-  #shownCount = ROWS_PER_STEP;
+  #shownCount = INITIAL_ROW_COUNT;
+  #readsAllPages = false;
+  #context;
   /** @type {Resource<RowChanges>} */
   #rows;
 
@@ -24,34 +35,54 @@ export class ResultDifferences {
    * @param {Api.ResultVersion} version
    */
   constructor(context, base, version) {
+    this.#context = context;
     this.#base = base;
     this.#version = version;
-    this.#rows = context.createResource((previous) =>
-      fetchRowChanges(context.api, base, version, previous, this.#shownCount),
-    );
-    this.#rows.refreshValue();
+    this.#rows = context.createResource((previous) => fetchRowChanges(context.api, base, version, previous));
+    if (context.hasPermission("read_readings")) {
+      this.#rows.refreshValue();
+    }
+  }
+
+  /** Reads the next pages, if the operator has asked for all. */
+  refreshValue() {
+    const { value, error } = this.#rows;
+    this.#rows.refreshValue(this.#readsAllPages && !error && value && value.readPageCount < value.pageCount);
   }
 
   renderDifferences() {
-    const { value, error, isLoading } = this.#rows;
+    const { value, error } = this.#rows;
     const showMore = () => {
-      this.#shownCount = Math.min(this.#shownCount, value?.changes.length ?? 0) + ROWS_PER_STEP;
+      this.#shownCount *= 4;
+      this.#context.renderConsole();
+    };
+    const readAllPages = () => {
+      this.#readsAllPages = true;
       this.#rows.refreshValue(true);
     };
-    const hasMore = value && (value.changes.length > this.#shownCount || value.readPageCount < value.pageCount);
-    return renderPanel(this.#base ? `Differences from version ${this.#base.event.manifest.version}` : "Devices", [
-      this.#base && renderTotalDifferences(this.#base.event.manifest.totals, this.#version.event.manifest.totals),
-      renderResource(this.#rows, (rows) => this.#renderRows(rows)),
-      html.div(
-        { class: "panel-footer" },
-        hasMore &&
-          html.span(
-            { class: "muted" },
-            `Read ${formatNumber(value.readPageCount)} of ${formatCount(value.pageCount, "page")}`,
+    const isPartial = value && value.readPageCount < value.pageCount;
+    const title = this.#base ? `Differences from version ${this.#base.event.manifest.version}` : "Devices";
+    return renderPanel(
+      [title, value && html.small(`${formatCount(value.changeCount, "row")}, largest first`)],
+      [
+        this.#base && renderTotalDifferences(this.#base.event.manifest.totals, this.#version.event.manifest.totals),
+        isPartial &&
+          renderCallout(
+            "warning",
+            `These rows cover ${formatNumber(value.readPageCount)} of ${formatCount(value.pageCount, "page")}. The others may have larger values.`,
           ),
-        (hasMore || error) && renderButton(isLoading ? "Loading…" : error ? "Retry" : "Show more", showMore),
-      ),
-    ]);
+        this.#context.hasPermission("read_readings")
+          ? renderResource(this.#rows, (rows) => this.#renderRows(rows))
+          : renderNote("Only the roles settlement and administrator read the devices' rows."),
+        html.div(
+          { class: "panel-footer" },
+          value && value.changes.length > this.#shownCount && renderButton("Show more", showMore),
+        ),
+      ],
+      error
+        ? renderButton("Retry", () => this.#rows.refreshValue(true))
+        : isPartial && !this.#readsAllPages && renderButton("Read all pages", readAllPages),
+    );
   }
 
   /** @param {RowChanges} rows */
@@ -71,6 +102,7 @@ export class ResultDifferences {
         ["Type", ({ after }) => formatConstant(after.participant.device_type)],
         hasBase && ["Before (Wh)", ({ before }) => formatNumber(before?.shed_wh), "number"],
         ["Shed (Wh)", ({ after }) => formatNumber(after.shed_wh), "number"],
+        hasBase && ["Difference (Wh)", (change) => formatNumber(computeDifferenceWh(change)), "number"],
         hasBase && ["Causes", ({ causes }) => causes.map(formatConstant).join(", "), "wrap"],
         ["Flags", ({ after }) => after.flags.map(formatConstant).join(", ") || undefined, "wrap"],
       ],

@@ -13,12 +13,12 @@ import { renderBadge, renderButton } from "./components.js";
 const TONES_BY_SEVERITY = ["critical", "warning", "good", "neutral"];
 
 const SECTIONS = [
-  { label: "Overview", pageNames: ["overview"], isInRegion: true },
-  { label: "Events", pageNames: ["events", "event", "new-event"], isInRegion: true },
-  { label: "Devices", pageNames: ["device"], isInRegion: true },
-  { label: "Exemptions", pageNames: ["exemptions"], isInRegion: true },
-  { label: "Results", pageNames: ["results", "result", "proof"], isInRegion: false },
-  { label: "Audit log", pageNames: ["audit"], isInRegion: true },
+  { label: "Overview", pageNames: ["overview"] },
+  { label: "Events", pageNames: ["events", "event", "new-event"] },
+  { label: "Devices", pageNames: ["devices", "device", "home", "faulty-meters"] },
+  { label: "Exemptions", pageNames: ["exemptions"] },
+  { label: "Results", pageNames: ["results", "result", "proof"] },
+  { label: "Audit log", pageNames: ["audit"] },
 ];
 
 /**
@@ -73,7 +73,7 @@ export function renderShell(context, pageName, signOut) {
         html.span({ class: "clock" }, context.timeZone.formatTime(nowMillis, nowMillis)),
         html.span({ class: "user muted" }, `${session.principal.name} · ${session.principal.role}`),
         renderButton("Sign out", signOut, "small"),
-        context.hasRole("dispatcher") &&
+        context.hasPermission("dispatch_events") &&
           html.button(
             {
               type: "button",
@@ -116,7 +116,7 @@ export function renderShell(context, pageName, signOut) {
 function renderNavigation(context, pageName) {
   return html.nav(
     { "aria-label": "Sections" },
-    SECTIONS.filter((section) => context.isCenter || section.isInRegion).map(({ label, pageNames }) =>
+    SECTIONS.filter((section) => context.canOpenPage(section.pageNames[0] ?? "")).map(({ label, pageNames }) =>
       html.a(
         { href: createAddress(pageNames[0] ?? ""), "aria-current": pageNames.includes(pageName) && "page" },
         label,

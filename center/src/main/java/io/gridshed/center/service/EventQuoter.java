@@ -150,6 +150,7 @@ public final class EventQuoter {
     private static EventRecord addQuotes(EventRecord draft, RegionLinks.Answers<CapacityQuote> quotes) {
         Collection<CapacityQuote> answers = quotes.byRegion().values();
         return draft.toBuilder()
+                .addAllLeftOutRegions(quotes.unreachableRegions())
                 .setQuotedCapacityWatts(answers.stream()
                         .mapToDouble(CapacityQuote::getCapacityWatts)
                         .sum())

@@ -38,8 +38,11 @@ final class EventViews {
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
                 event.getRestoreWindowMillis() / 1000,
                 event.getPriority(),
-                new TreeMap<>(Maps.transformValues(
-                        event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))));
+                new TreeMap<>(
+                        Maps.transformValues(event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))),
+                event.getLeftOutRegionsList(),
+                List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
+                        .keySet())));
     }
 
     static EventStatus describeStatus(

@@ -122,8 +122,18 @@ final class ConsoleCluster implements Closeable {
                 .orElseThrow());
     }
 
-    String getCenterUrl() {
-        return servers.getConfig().getNode("center-1").getOperatorUri() + "/";
+    String getConsoleUrl(String site) {
+        return servers.getConfig().getNode(site + "-1").getOperatorUri() + "/";
+    }
+
+    void pauseSite(String site) throws IOException, InterruptedException {
+        servers.pauseNodes(List.of(site + "-1"));
+    }
+
+    void resumeSites() throws IOException, InterruptedException {
+        for (String nodeId : List.copyOf(servers.getPausedNodeIds())) {
+            servers.resumeNodes(List.of(nodeId));
+        }
     }
 
     /** Drops or restores the traffic between the center and {@code region}. Devices and browsers still reach both. */

@@ -110,6 +110,8 @@ class ConsoleEndToEndTest {
             tab.awaitText("dialog", "2090-07-01 17:00:00 CDT", "2090-07-02 03:20:00 CDT", "lasts 10.0 hours");
             tab.inspectPage("guard");
             List<String> keys = new ArrayList<>();
+            // Without the audit log, the console cannot learn the outcome by itself.
+            tab.page.route("**/v1/audit?*", Route::abort);
             tab.page.route("**/v1/events", route -> dropFirstAnswer(route, keys));
 
             tab.clickButton("Dispatch 0.1 MW");
@@ -145,9 +147,7 @@ class ConsoleEndToEndTest {
     void showsMarkupInADeviceNameAsTextAndExemptsItsHome() throws IOException {
         importDevices(MARKUP + ",north,battery,5,<i>home</i>\n" + FORMULA + ",north,battery,5,\n");
         try (ConsoleTab tab = signIn(administratorToken)) {
-            tab.clickLink("Devices");
-            tab.fillField("Device ID", MARKUP);
-            tab.clickButton("Show device");
+            tab.searchSection("Devices", MARKUP);
             tab.clickButton("Exempt home…");
             tab.fillField("Reason", "<u>oxygen</u>");
             tab.inspectPage("exemption-form");
@@ -211,9 +211,8 @@ class ConsoleEndToEndTest {
         tab.awaitText("[aria-label=Shares]", "north", "south");
         tab.inspectPage("preview");
         tab.clickButton("Create event…");
-        String confirmation = tab.page.locator("dialog").innerText();
         tab.inspectPage("confirmation");
-        tab.clickButton("Dispatch 0.3 MW");
+        String confirmation = tab.confirmDialog();
         tab.awaitText(".verdict", "Target holds");
 
         String hardEnd = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss zzz", Locale.US)
@@ -265,9 +264,7 @@ class ConsoleEndToEndTest {
             south.awaitText("header", "Local control of south");
             south.awaitText(".event-summary", "Region's share");
             south.inspectPage("region-overview");
-            south.clickLink("Devices");
-            south.fillField("Device ID", southDeviceIds.getFirst());
-            south.clickButton("Show device");
+            south.searchSection("Devices", southDeviceIds.getFirst());
             south.clickButton("Exempt device…");
             south.fillField("Reason", "medical need");
             south.clickButton("Review");
@@ -358,7 +355,7 @@ class ConsoleEndToEndTest {
     }
 
     private ConsoleTab signIn(String token) {
-        return chromium.openTab(cluster.getCenterUrl()).signIn(token);
+        return chromium.openTab(cluster.getConsoleUrl("center")).signIn(token);
     }
 
     private void importDevices(String rows) throws IOException {

@@ -3,15 +3,23 @@ package io.gridshed.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.deque.html.axecore.playwright.AxeBuilder;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.microsoft.playwright.APIResponse;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
+import io.gridshed.api.format.Mappers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** One tab of the console. Closing it fails if a script threw, the policy was violated, or another host was asked. */
@@ -60,11 +68,68 @@ final class ConsoleTab implements AutoCloseable {
                 .click();
     }
 
-    /** Fills the control whose label starts with {@code label}. An open dialog follows the page in the document. */
+    /** Returns the control whose label starts with {@code label}. An open dialog follows the page in the document. */
+    Locator findField(String label) {
+        return page.getByLabel(Pattern.compile("^" + label.replaceAll("[()]", "\\\\$0")))
+                .last();
+    }
+
     void fillField(String label, String value) {
-        page.getByLabel(Pattern.compile("^" + label.replaceAll("[()]", "\\\\$0")))
-                .last()
-                .fill(value);
+        findField(label).fill(value);
+    }
+
+    void awaitValue(String label, String expectedValue) {
+        PlaywrightAssertions.assertThat(findField(label)).hasValue(expectedValue);
+    }
+
+    void openPage(String address) {
+        page.evaluate("address => { location.hash = address; }", address);
+    }
+
+    /** Submits {@code text} to the search form of the section. */
+    void searchSection(String sectionName, String text) {
+        clickLink(sectionName);
+        awaitCount("main[data-key='%s']".formatted(page.evaluate("location.hash")), 1);
+        fillField("Home", text);
+        clickButton("Search");
+    }
+
+    /** Confirms the open dialog, and returns the text that it had at that moment. */
+    String confirmDialog() {
+        return (String)
+                page.locator("dialog")
+                        .evaluate(
+                                "dialog => { const text = dialog.innerText; dialog.querySelector('button.primary').click(); return text; }");
+    }
+
+    List<String> downloadLines(String buttonName) throws IOException {
+        return Files.readAllLines(
+                page.waitForDownload(() -> clickButton(buttonName)).path());
+    }
+
+    /** Lets the next matching request reach the node, and discards its response. */
+    void dropNextResponse(String urlPattern) {
+        page.route(
+                urlPattern,
+                route -> {
+                    assertThat(route.fetch().ok()).isTrue();
+                    route.abort();
+                },
+                new Page.RouteOptions().setTimes(1));
+    }
+
+    /** Applies {@code editor} to the node's responses, in place of any earlier editor of {@code urlPattern}. */
+    void editResponses(String urlPattern, Consumer<ObjectNode> editor) {
+        page.route(urlPattern, route -> {
+            APIResponse response = route.fetch();
+            try {
+                ObjectNode body = Mappers.JSON.readValue(response.text(), ObjectNode.class);
+                editor.accept(body);
+                route.fulfill(new Route.FulfillOptions().setResponse(response).setBody(body.toString()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** Waits until the element that {@code selector} names contains each of {@code expectedTexts}. */
@@ -96,6 +161,7 @@ final class ConsoleTab implements AutoCloseable {
 
     @Override
     public void close() {
+        page.unrouteAll();
         page.context().close();
         assertThat(defects).isEmpty();
     }

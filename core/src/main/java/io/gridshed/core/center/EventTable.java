@@ -179,7 +179,9 @@ public final class EventTable {
                 .flatMap(replacedId -> findEvent(replacedId).stream())
                 .flatMap(replaced ->
                         Maps.filterValues(replaced.getSharesMap(), Share::getIsCancelledLocally).keySet().stream())
-                .forEach(event::removeShares);
+                .distinct()
+                .filter(capacities::containsKey)
+                .forEach(region -> event.removeShares(region).addLeftOutRegions(region));
         if (event.getSharesCount() == 0) {
             return Decisions.refuseAsConflict("regions=%s have cancelled the event that event_id=%s replaces"
                     .formatted(capacities.keySet(), draft.getEventId()));

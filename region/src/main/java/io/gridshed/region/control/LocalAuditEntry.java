@@ -2,6 +2,7 @@ package io.gridshed.region.control;
 
 import io.gridshed.api.auth.Permission;
 import io.gridshed.api.auth.Role;
+import io.gridshed.api.operator.AuditEntry;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One action taken at a region's own API.
@@ -17,6 +19,7 @@ import java.util.function.UnaryOperator;
  * @param subjectIds the events or exemptions concerned, or the arguments of an action on the logs as JSON
  * @param previousHash empty in the first entry
  * @param hash covers the whole stored record, {@code previousHash} included
+ * @param subject names exemptions, homes and devices only for a role that may read exemptions
  */
 public record LocalAuditEntry(
         long sequence,
@@ -27,7 +30,9 @@ public record LocalAuditEntry(
         List<String> subjectIds,
         String reason,
         String previousHash,
-        String hash) {
+        String hash,
+        AuditEntry.Subject subject) {
+    private static final int MAX_LISTED_ID_COUNT = 100;
 
     /** Without permission to read an exemption's reason, it is empty, as are the hashes that would confirm a guess. */
     static LocalAuditEntry fromRecord(LocalAuditRecord record, Role role) {
@@ -57,6 +62,28 @@ public record LocalAuditEntry(
                         : action.getReason(),
                 redactText.apply(
                         HexFormat.of().formatHex(record.getPreviousHash().toByteArray())),
-                redactText.apply(HexFormat.of().formatHex(record.getHash().toByteArray())));
+                redactText.apply(HexFormat.of().formatHex(record.getHash().toByteArray())),
+                describeSubject(record, subjectIds, role));
+    }
+
+    private static AuditEntry.Subject describeSubject(LocalAuditRecord record, List<String> subjectIds, Role role) {
+        LocalAction action = record.getAction();
+        if (action.hasCancel() || action.hasRecordedAction() || !role.hasPermission(Permission.READ_EXEMPTIONS)) {
+            return new AuditEntry.Subject(
+                    action.getCancel().getEventIdsList(), List.of(), List.of(), List.of(), List.of());
+        }
+        return new AuditEntry.Subject(
+                List.of(),
+                List.of(),
+                subjectIds,
+                mergeIds(action.getAddRestriction().getHomeIdsList(), record.getHomeIdsList()),
+                mergeIds(action.getAddRestriction().getDeviceIdsList(), record.getDeviceIdsList()));
+    }
+
+    private static List<String> mergeIds(List<String> namedIds, List<String> affectedIds) {
+        return Stream.concat(namedIds.stream(), affectedIds.stream())
+                .distinct()
+                .limit(MAX_LISTED_ID_COUNT)
+                .toList();
     }
 }

@@ -1,0 +1,39 @@
+/** @file Rewrites the API's messages with the forms' field names, units and time zone. */
+
+import { formatTarget } from "./format.js";
+
+/** @import { TimeZone } from "./time-zone.js" */
+
+const FIELD_LABELS = new Map([
+  ["start", "the start"],
+  ["end", "the end"],
+  ["until", "the end"],
+  ["event_id", "event ID"],
+  ["device_id", "device ID"],
+  ["device_ids", "device IDs"],
+  ["home_id", "home ID"],
+  ["home_ids", "home IDs"],
+  ["exemption_id", "exemption"],
+  ["regions", "regions"],
+  ["scope.feeders", "feeders"],
+  ["scope.substations", "substations"],
+]);
+
+/**
+ * No message names a value in seconds, because the forms' controls have the API's limits in minutes.
+ *
+ * @param {string} message
+ * @param {TimeZone} timeZone
+ */
+export function localizeMessage(message, timeZone) {
+  return message
+    .replace(/ (To proceed, send|Repeat the request with) .*/, "")
+    .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
+      Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
+    )
+    .replace(/\btarget_mw=(\d+(\.\d+)?(E\d+)?)/g, (_, value) => `the target of ${formatTarget(Number(value))}`)
+    .replace(/\b([a-z_.]+)(?:=|: (?=\[))(?:\[(.*?)\])?/g, (match, field, list = "") =>
+      FIELD_LABELS.has(field) ? `${FIELD_LABELS.get(field)} ${list}` : match,
+    )
+    .replace(/(?<=^|\. )[a-z]/g, (letter) => letter.toUpperCase());
+}

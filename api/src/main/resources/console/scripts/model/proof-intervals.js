@@ -1,0 +1,57 @@
+/** @file The intervals of a device's proof, each with its contribution to the row's shed. */
+
+const IMPOSSIBLE_FLAG = 4;
+/** @type {[bit: number, label: string][]} */
+const READING_FLAGS = [
+  [2, "Conflict"],
+  [IMPOSSIBLE_FLAG, "Impossible"],
+  [8, "Corrected"],
+];
+
+/**
+ * Returns the intervals of the window, and those around it that have a reading. `shedWh` is absent if one does not count.
+ *
+ * @param {Api.DeviceProof} proof
+ * @param {Api.VerificationParameters} parameters
+ */
+export function listProofIntervals(
+  { row, readings, baseline_wh: baselines, ramp_in_baseline_wh: rampInBaselines = [] },
+  parameters,
+) {
+  const intervalMillis = parameters.interval_seconds * 1000;
+  const startMillis = Date.parse(parameters.window_start);
+  const windowCount = (Date.parse(parameters.window_end) - startMillis) / intervalMillis;
+  /** @type {[endOffset: number, name: string][]} */
+  const periods = [
+    [0, "Ramp-in"],
+    [windowCount, "Event"],
+    [windowCount + (parameters.event?.ramp_out_interval_count ?? 0), "Ramp-out"],
+  ];
+  const indexesByOffset = new Map(readings.interval_offsets.map((offset, index) => [offset, index]));
+  return [...rampInBaselines, ...baselines]
+    .map((/** @type {number | null} */ baselineWh, position) => {
+      const offset = position - rampInBaselines.length;
+      const index = indexesByOffset.get(offset) ?? -1;
+      const meteredWh = readings.energy_wh[index];
+      const flags = readings.flags[index] ?? 0;
+      const period = periods.find(([endOffset]) => offset < endOffset)?.[1] ?? "Rebound";
+      const exclusions = [
+        row.participant.excluded_intervals.some(({ start, end }) => start <= offset && offset < end) &&
+          "Not credited to this event",
+        !row.participant.treated && "Control group",
+        row.flags.includes("faulty_meter") && "Faulty meter",
+        meteredWh === undefined && "Missing",
+        baselineWh === null && "No baseline",
+      ].filter(Boolean);
+      const isCounted = period === "Event" && exclusions.length === 0 && !(flags & IMPOSSIBLE_FLAG);
+      return {
+        timeMillis: startMillis + offset * intervalMillis,
+        period,
+        baselineWh: baselineWh ?? undefined,
+        meteredWh,
+        shedWh: isCounted ? Number(baselineWh) - Number(meteredWh) : undefined,
+        notes: [...exclusions, ...READING_FLAGS.filter(([bit]) => flags & bit).map(([, label]) => label)],
+      };
+    })
+    .filter(({ period, meteredWh }) => period === "Event" || meteredWh !== undefined);
+}

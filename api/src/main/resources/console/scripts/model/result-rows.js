@@ -1,0 +1,91 @@
+/** @file The columns of a result's rows, and all rows of a version as CSV. */
+
+import { formatPercent } from "../core/format.js";
+import { getVersionPath, listPages } from "./row-changes.js";
+
+/** @import { Context } from "../core/context.js" */
+
+/**
+ * Returns the columns in the order in which they are hashed.
+ *
+ * @param {Api.ResultRow} row
+ */
+export function flattenRow({ participant, ...row }) {
+  return {
+    device_id: participant.device_id,
+    device_index: participant.device_index,
+    home_id: participant.home_id,
+    feeder: participant.feeder,
+    device_type: participant.device_type,
+    stratum: participant.stratum,
+    arm: participant.treated ? "treated" : "control",
+    commands: participant.commands,
+    excluded_intervals: participant.excluded_intervals.map((range) => `${range.start}..${range.end}`).join(" "),
+    method: row.method,
+    shed_wh: row.shed_wh,
+    metered_wh: row.metered_wh,
+    rebound_wh: row.rebound_wh,
+    gross_discharge_wh: row.gross_discharge_wh,
+    missing_interval_count: row.missing_interval_count,
+    selected_days: row.selected_days.join(" "),
+    adjustment: row.adjustment,
+    flags: row.flags.join(" "),
+    reading_count: row.reading_count,
+    input_hash: row.input_hash,
+    // A row of format version 1 has no ramps.
+    ...(row.ramps && {
+      metering: participant.metering ?? "",
+      handover_seconds: participant.handover_seconds ?? 0,
+      ramp_in_shed_wh: row.ramps.ramp_in_shed_wh,
+      ramp_out_shed_wh: row.ramps.ramp_out_shed_wh,
+    }),
+  };
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.EventSummary} event
+ * @param {Api.ResultVersion} version
+ * @param {(text: string) => void} reportProgress
+ */
+export async function fetchRowsAsCsv(context, event, version, reportProgress) {
+  const pages = listPages(version.regions);
+  /** @type {BlobPart[]} */
+  const parts = [];
+  for (const [readPageCount, { manifest, index }] of pages.entries()) {
+    reportProgress(formatPercent(readPageCount, pages.length));
+    const eventColumns = {
+      event_id: event.event_id,
+      event_name: event.name ?? "",
+      event_date: context.getTimeZone(manifest.region).formatLocal(event.start).slice(0, 10),
+      version: version.event.manifest.version,
+      region: manifest.region,
+    };
+    /** @type {Api.ResultResponsesRows} */
+    const { rows } = await context.api.readJson(`${getVersionPath(manifest)}/pages/${index}/rows`);
+    const records = rows.map((row) => {
+      // Regions may differ in their format version, and every line needs the same columns.
+      const { metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh, ...columns } = flattenRow(row);
+      return { ...eventColumns, ...columns, metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh };
+    });
+    if (records[0]) {
+      const header = parts.length === 0 ? formatCsvLine(Object.keys(records[0])) : "";
+      // A blob per page keeps the text of millions of rows out of the script's heap.
+      parts.push(new Blob([header, records.map((record) => formatCsvLine(Object.values(record))).join("")]));
+    }
+  }
+  return new Blob(parts);
+}
+
+/**
+ * Text that a spreadsheet would evaluate gets a leading apostrophe, as in the servers' files.
+ *
+ * @param {(string | number | undefined)[]} values
+ */
+export function formatCsvLine(values) {
+  const fields = values.map((value = "") => {
+    const text = typeof value === "number" ? String(value) : value.replace(/^(?='*[=+\-@\t\r])/, "'");
+    return /[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+  });
+  return `${fields.join(",")}\n`;
+}

@@ -1,0 +1,87 @@
+/** @file The enrolled devices, or those whose identifier or home matches a search. */
+
+import { ApiError, encodePath } from "../core/api.js";
+import { formatConstant } from "../core/format.js";
+import { createAddress } from "../core/navigation.js";
+import { renderLink, renderPageHeader, renderPanel, renderResource, renderTable } from "../views/components.js";
+import { renderDeviceSearch } from "../views/device-state.js";
+import { renderExportButton } from "../views/export-button.js";
+import { PagedList } from "../views/paged-list.js";
+
+/** @import { Context, Page } from "../core/context.js" */
+
+/**
+ * @param {Context} context
+ * @param {URLSearchParams} parameters `search`; if it names exactly one home or device, that page opens instead
+ * @returns {Page}
+ */
+export function createDevicesPage(context, parameters) {
+  const search = parameters.get("search") ?? "";
+  const address = location.hash;
+  /** @type {PagedList<Api.DeviceDetails>} */
+  const devices = new PagedList(context, encodePath`v1/devices?limit=50&search=${search}`, Infinity);
+  const lookup = context.createResource(async () => {
+    const [pageName, otherPageName] = search ? await findExactMatches(context, search) : [];
+    if (pageName && !otherPageName && location.hash === address) {
+      location.replace(createAddress(pageName, { [pageName]: search }));
+    } else {
+      devices.refreshValue(true);
+    }
+    return devices;
+  });
+  const fetchExport = () => context.api.readFile(encodePath`v1/device-exports?search=${search}`);
+  return {
+    title: "Devices",
+    resources: [lookup],
+    renderPage: () => [
+      renderPageHeader("Homes and devices", undefined, renderDeviceSearch(search)),
+      renderPanel(
+        search ? `Matches of ${search}` : "All devices",
+        renderResource(lookup, (list) => list.renderList(renderDevices)),
+        [
+          context.canOpenPage("faulty-meters") && renderLink("Faulty meters", "faulty-meters"),
+          renderExportButton(context, "Download CSV", "devices.csv", fetchExport),
+        ],
+      ),
+    ],
+  };
+}
+
+/**
+ * Returns the names of the pages that exist for `id`.
+ *
+ * @param {Context} context
+ * @param {string} id
+ */
+async function findExactMatches({ api }, id) {
+  const pageNames = [];
+  for (const pageName of ["home", "device"]) {
+    try {
+      await api.readJson(encodePath`v1/${pageName}s/${id}`);
+      pageNames.push(pageName);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.hasType("not-found"))) {
+        throw error;
+      }
+    }
+  }
+  return pageNames;
+}
+
+/** @param {Api.DeviceDetails[]} devices */
+function renderDevices(devices) {
+  return renderTable(
+    "Devices",
+    devices,
+    [
+      ["Device", ({ device_id: device }) => renderLink(device, "device", { device })],
+      ["Home", ({ home_id: home }) => home && renderLink(home, "home", { home })],
+      ["Type", (device) => formatConstant(device.device_type)],
+      ["Region", (device) => device.region],
+      ["Substation", (device) => device.substation],
+      ["Feeder", (device) => device.feeder],
+      ["Program", (device) => device.program],
+    ],
+    "No home or device matches.",
+  );
+}

@@ -1,0 +1,59 @@
+/** @file What a device is doing, and the search for devices. */
+
+import { renderBadge, renderLink } from "./components.js";
+import { renderSearchForm } from "./forms.js";
+
+/** @import { Context } from "../core/context.js" */
+/** @import { Column } from "./components.js" */
+
+/** @type {Record<Api.DeviceDetailsCurtailment["phase"], string>} */
+const PHASE_LABELS = {
+  scheduled: "Curtailment scheduled",
+  active: "Curtailed",
+  restore_window: "Curtailed, in the restore window",
+  cancel_ramp: "Curtailed, in a cancel ramp",
+  release_unconfirmed: "Curtailed, release unconfirmed",
+};
+
+/**
+ * @param {Context} context
+ * @returns {Column<Api.DeviceDetails>[]}
+ */
+export function createStateColumns(context) {
+  return [
+    ["State", renderState],
+    ["Action", ({ live }) => live?.curtailment?.action, "wrap"],
+    [
+      "Event",
+      ({ live }) =>
+        live?.curtailment &&
+        renderLink(getEventName(context, live.curtailment.event_id), "event", { event: live.curtailment.event_id }),
+      "wrap",
+    ],
+    [
+      "Until",
+      ({ live, region }) => live?.curtailment && context.getTimeZone(region).formatDateTime(live.curtailment.until),
+    ],
+  ];
+}
+
+/** @param {string} [search] */
+export function renderDeviceSearch(search) {
+  return renderSearchForm("Home or device ID", { name: "search", value: search }, "Search", "devices");
+}
+
+/** @param {Api.DeviceDetails} device */
+function renderState({ live, region }) {
+  if (!live) {
+    return renderBadge("warning", `Unknown: no state from ${region}`);
+  }
+  return live.curtailment ? renderBadge("warning", PHASE_LABELS[live.curtailment.phase]) : "Normal operation";
+}
+
+/**
+ * @param {Context} context
+ * @param {string} eventId
+ */
+function getEventName({ monitor }, eventId) {
+  return monitor.unfinishedEvents.value?.find((event) => event.event_id === eventId)?.name ?? eventId;
+}
