@@ -38,14 +38,19 @@ record CandidateSurvey(
     /** Each device type has a metered and a runtime-only class. */
     private static final int CLASS_COUNT = 2 * DeviceType.ALL.size();
 
+    /** The devices of one type and metering kind, and those of them that could be controls. */
+    record ClassSize(int deviceCount, int unusedCount) {
+        static final ClassSize ZERO = new ClassSize(0, 0);
+    }
+
     /**
      * Groups the candidates of {@code scan}, in time linear in their number.
      *
-     * @param minimumUnusedCount a class with fewer devices that could be controls is left out
+     * @param minimum a smaller class is left out
      */
     static CandidateSurvey takeSurvey(
-            RegionState state, DeviceReports reports, CandidateScan scan, long holdoutKey, int minimumUnusedCount) {
-        EventDesign design = new Histogram(reports, scan).createDesign(minimumUnusedCount);
+            RegionState state, DeviceReports reports, CandidateScan scan, long holdoutKey, ClassSize minimum) {
+        EventDesign design = new Histogram(reports, scan).createDesign(minimum);
         Strata strata = Strata.fromDesign(design);
         Holdout holdout = Holdout.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
         return new CandidateSurvey(
@@ -100,14 +105,15 @@ record CandidateSurvey(
             return cell;
         }
 
-        EventDesign createDesign(int minimumUnusedCount) {
+        EventDesign createDesign(ClassSize minimum) {
             var design = EventDesign.newBuilder().setSurveyMillis(reports.nowMillis());
             var stratumCodes = new byte[deviceCounts.length];
             for (int classIndex = 0; classIndex < CLASS_COUNT; classIndex++) {
                 int[] classCells = IntStream.range(classIndex * CELLS_PER_CLASS, (classIndex + 1) * CELLS_PER_CLASS)
                         .filter(cell -> deviceCounts[cell] > 0)
                         .toArray();
-                if (sumCells(unusedCounts, classCells) < minimumUnusedCount) {
+                if (sumCells(deviceCounts, classCells) < minimum.deviceCount()
+                        || sumCells(unusedCounts, classCells) < minimum.unusedCount()) {
                     continue;
                 }
                 List<int[]> usageClasses =

@@ -20,8 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
  * a time may prepare selections; the other methods are thread-safe.
  */
 final class DeviceSelector {
-    /** A late stratum needs two controls and two devices to select. */
-    private static final int MINIMUM_LATE_UNUSED_COUNT = 4;
+    /** A late stratum needs two controls and two devices to select. An emergency also accepts one without controls. */
+    private static final int MINIMUM_LATE_COUNT = 4;
     /** New candidates join an event that does not need them once they are this share of its candidates. */
     private static final double ROUTINE_GROWTH_FRACTION = 0.1;
     /** An event needs new candidates when its target is above this share of its capacity. */
@@ -118,8 +118,10 @@ final class DeviceSelector {
                 state, overlaps, reports, spec, index.getStrata().getCandidates());
         Optional<EventDesign> lateDesign = Optional.empty();
         if (isLateSurveyDue(event, index.getStrata(), scan.candidates().getCardinality(), nowMillis)) {
-            CandidateSurvey survey = recordSurvey(CandidateSurvey.takeSurvey(
-                    state, reports, scan, overlaps.getHoldoutKey(), MINIMUM_LATE_UNUSED_COUNT));
+            var minimum = new CandidateSurvey.ClassSize(
+                    MINIMUM_LATE_COUNT, EventPriorities.isEmergency(spec) ? 0 : MINIMUM_LATE_COUNT);
+            CandidateSurvey survey =
+                    recordSurvey(CandidateSurvey.takeSurvey(state, reports, scan, overlaps.getHoldoutKey(), minimum));
             if (survey.strata().getStratumCount() > 0) {
                 lateDesign = Optional.of(survey.design());
                 index = index.appendStrata(survey.design());
@@ -155,7 +157,7 @@ final class DeviceSelector {
 
     /** The rising thresholds keep the number of strata small when devices arrive a few at a time. */
     private static boolean isLateSurveyDue(RegionEvent event, Strata strata, int newCandidateCount, long nowMillis) {
-        if (newCandidateCount < MINIMUM_LATE_UNUSED_COUNT) {
+        if (newCandidateCount < MINIMUM_LATE_COUNT) {
             return false;
         }
         int surveyNumber = event.design().getLateSurveysCount() + 1;

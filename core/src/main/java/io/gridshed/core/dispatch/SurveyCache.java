@@ -42,7 +42,9 @@ final class SurveyCache {
         long waivedCount = overlaps.getWaivedCount();
         CandidateScan scan = CandidateScan.scanScope(state, overlaps, reports, spec, new RoaringBitmap());
         var entry = new Entry(
-                spec.getScope(), waivedCount, CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, 0));
+                spec.getScope(),
+                waivedCount,
+                CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
         } else {

@@ -201,6 +201,21 @@ class SelectionTest {
         assertThat(region.getEvent("E1").assignedDevices()).isEqualTo(firstSelection);
     }
 
+    @ParameterizedTest
+    @CsvSource({"89, 1", "90, 2"})
+    void lateDevicesWithoutControlsJoinOnlyAnEmergency(int priority, int expectedStratumCount) {
+        connectDevices(1000, 1);
+        region.dispatchEvent(region.createSpec("first", 500, ROUTINE));
+        region.nowMillis += 70_000;
+        RoaringBitmap.flip(region.getEvent("first").assignedDevices(), 0L, 1000L)
+                .forEach((int deviceIndex) -> region.reportPower(deviceIndex, RATED_WATTS));
+        region.dispatchEvent(region.createSpec("second", 800, priority));
+        region.advanceRound(1000);
+        region.runRound("second");
+
+        assertThat(region.getStrata("second").getStratumCount()).isEqualTo(expectedStratumCount);
+    }
+
     @Test
     void keepsHoldoutOfDesignThatStoresNone() {
         connectDevices(1000, 1);

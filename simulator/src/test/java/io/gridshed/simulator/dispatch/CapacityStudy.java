@@ -2,6 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.Stats;
+import io.gridshed.core.region.RegionEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,30 +27,34 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
         RETURNING_DEVICES
     }
 
-    /** The true and the reported shed of the emergency at one instant, as shares of its target. */
-    record Sample(double trueFraction, double reportedFraction) {}
+    /** The true and the reported shed of the emergency at one instant, as shares of its target, and the true shed of
+     * all events as a share of the running ones' targets. */
+    record Sample(double trueFraction, double reportedFraction, double totalFraction) {}
 
-    /** Arguments: fleet, as for {@link DispatchStudy}; device count; seed count. */
+    /** Arguments: fleet ({@code physical} or a {@link FieldFleet} variant); device count; seed count. */
     public static void main(String[] arguments) {
         for (Situation situation : Situation.values()) {
             var study = new CapacityStudy(
                     situation,
-                    arguments[0].equals("steady") ? LoopFleet.STEADY : LoopFleet.PHYSICAL,
+                    arguments[0].equals("physical") ? LoopFleet.PHYSICAL : FieldFleet.createVariant(arguments[0], 1),
                     Integer.parseInt(arguments[1]));
             List<List<Sample>> trials = LongStream.rangeClosed(1, Integer.parseInt(arguments[2]))
                     .parallel()
                     .mapToObj(seed -> study.runTrial(seed, 300, 600))
                     .toList();
             Stats shed = Stats.of(trials.stream().flatMap(List::stream).mapToDouble(Sample::trueFraction));
+            Stats total = Stats.of(trials.stream().flatMap(List::stream).mapToDouble(Sample::totalFraction));
             Stats errors = Stats.of(trials.stream().mapToDouble(CapacityStudy::computeReportError));
             System.out.printf(
-                    "%s: true shed %.1f%% (%.1f-%.1f%%), report error %+.2f%% +- %.2f%n",
+                    "%s: true shed %.1f%% (%.1f-%.1f%%), report error %+.2f%% +- %.2f, all events %.1f-%.1f%%%n",
                     situation,
                     100 * shed.mean(),
                     100 * shed.min(),
                     100 * shed.max(),
                     100 * errors.mean(),
-                    100 * errors.sampleStandardDeviation() / Math.sqrt(trials.size()));
+                    100 * errors.sampleStandardDeviation() / Math.sqrt(trials.size()),
+                    100 * total.min(),
+                    100 * total.max());
         }
     }
 
@@ -78,7 +83,14 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
             loop.runUntil(CREATION_SECONDS + seconds + 1);
             double reportedWatts =
                     ClosedLoop.getMeasurement(region.getEvent(EMERGENCY_ID)).getShedWatts();
-            samples.add(new Sample(measureEmergencyWatts(region) / targetWatts, reportedWatts / targetWatts));
+            double totalTargetWatts = region.state.getEvents().stream()
+                    .filter(RegionEvent::isRunning)
+                    .mapToDouble(event -> (double) event.getSpec().getTargetWatts())
+                    .sum();
+            samples.add(new Sample(
+                    measureEmergencyWatts(region) / targetWatts,
+                    reportedWatts / targetWatts,
+                    loop.samples.getLast().truth().shedWatts() / totalTargetWatts));
         }
         return samples;
     }
