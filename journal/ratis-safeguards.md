@@ -98,3 +98,17 @@ The election timeout of 0.5-1 s had to hold up on a small machine too. We pinned
 was also using (load 60 on 32 cores). They became ready after 154 s, at terms between 1 and 7, and no term changed in the
 next 40 s without traffic. An earlier attempt, at load 150, was not ready after 100 s. We have no figure for two idle
 cores, or under traffic.
+
+## Guards that the compiler checks
+
+The guards were two dynamic proxies that matched `"requestVote"` and two other names. With either vote guard disabled, all 48 replication tests
+passed: in each test both sides had restarted, so the candidate's guard and the voter's guard covered for each other. The synchronous `appendEntries` had no guard
+at all. It was harmless only because the gRPC transport never calls it.
+
+| Option | Result |
+|---|---|
+| Keep the proxies, and look the methods up at start | A renamed method fails at start, not in the build. A new one passes unguarded |
+| Subclass `GrpcServicesImpl` | It is final |
+| **Forwarding classes** | 200 lines of forwarding. A renamed or new abstract method breaks the build, and the three guarded calls are abstract in the base class |
+
+The new test starts one voter normally and the other with `accept-data-loss`, which opens that one's filter. Only the first voter's guards then prevent an election.

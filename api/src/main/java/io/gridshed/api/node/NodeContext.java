@@ -40,6 +40,10 @@ public record NodeContext(
         implements AutoCloseable {
 
     public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
+        return openContext(directory, nodeId, SystemTimeSource.INSTANCE);
+    }
+
+    public static NodeContext openContext(ClusterDirectory directory, String nodeId, TimeSource timeSource) {
         ClusterConfig config = directory.readConfig();
         NodeConfig node = config.getNode(nodeId);
         ClusterSecrets secrets = directory.getSecrets();
@@ -49,7 +53,7 @@ public record NodeContext(
                 node,
                 secrets,
                 directory.getNodeDirectory(nodeId),
-                SystemTimeSource.INSTANCE,
+                timeSource,
                 new RpcChannels(config, node, secrets, metrics),
                 metrics,
                 NodeRuntime.SYSTEM);

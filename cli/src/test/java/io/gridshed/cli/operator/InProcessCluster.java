@@ -1,5 +1,10 @@
 package io.gridshed.cli.operator;
 
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.core.time.TimeSource;
+import java.time.ZoneId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -41,6 +46,7 @@ public final class InProcessCluster implements Closeable {
     public final ClusterDirectory directory;
     final ClusterConfig config;
     private final Path dataDirectory;
+    private final TimeSource timeSource;
     private final Map<String, Closer> nodes = new LinkedHashMap<>();
 
     public record Output(int exitStatus, String out, String err) {
@@ -58,28 +64,37 @@ public final class InProcessCluster implements Closeable {
     }
 
     InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS, ZoneId zone) throws IOException {
+        this(initializeCluster(dataDirectory, createConfig(regions, zone, readingIntervalS)), SystemTimeSource.INSTANCE);
+        awaitRegions();
+    }
+
+    /** Starts the cluster that {@code dataDirectory} holds, and does not wait for it. */
+    public InProcessCluster(Path dataDirectory, TimeSource timeSource) throws IOException {
         this.dataDirectory = dataDirectory;
+        this.timeSource = timeSource;
         directory = ClusterDirectory.locateCluster(dataDirectory);
-        ClusterConfig layout = new ClusterLayout(regions, zone, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
-        // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
-        JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
-        config = new ClusterConfig(
-                layout.formatVersion(),
-                layout.readingIntervalS(),
-                layout.regions(),
-                layout.nodes(),
-                Map.of("center", timeouts));
-        ClusterInitializer.initializeCluster(directory, config);
+        config = directory.readConfig();
         for (String site : config.getSiteNames().reversed()) {
             startSite(site);
         }
-        awaitRegions();
+    }
+
+    public static ClusterConfig createConfig(List<String> regions, ZoneId timeZone, int readingIntervalS) throws IOException {
+        ClusterConfig layout = new ClusterLayout(regions, timeZone, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
+        // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
+        JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
+        return new ClusterConfig(layout.formatVersion(), layout.readingIntervalS(), layout.regions(), layout.nodes(), Map.of("center", timeouts));
+    }
+
+    private static Path initializeCluster(Path dataDirectory, ClusterConfig config) throws IOException {
+        ClusterInitializer.initializeCluster(ClusterDirectory.locateCluster(dataDirectory), config);
+        return dataDirectory;
     }
 
     void startSite(String site) throws IOException {
         Closer closer = Closer.create();
         nodes.put(site, closer);
-        NodeContext context = NodeContext.openContext(directory, site + "-1");
+        NodeContext context = NodeContext.openContext(directory, site + "-1", timeSource);
         closer.register(context::close);
         closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
     }
@@ -88,7 +103,7 @@ public final class InProcessCluster implements Closeable {
         nodes.remove(site).close();
     }
 
-    void awaitRegions() {
+    public void awaitRegions() {
         await().atMost(TIMEOUT).until(() -> runCli("region status").exitStatus() == 0);
     }
 
@@ -102,9 +117,13 @@ public final class InProcessCluster implements Closeable {
 
     /** Runs {@code gridshed} with the words of {@code command} and then {@code moreArguments}. */
     public Output runCli(String command, Object... moreArguments) {
+        return runOffline(command, ObjectArrays.concat(moreArguments, (Object) ("--data-dir=" + dataDirectory)));
+    }
+
+    /** Like {@link #runCli}, without a data directory. */
+    public static Output runOffline(String command, Object... moreArguments) {
         List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
         Arrays.stream(moreArguments).map(Object::toString).forEach(arguments::add);
-        arguments.addAll(List.of("--data-dir", dataDirectory.toString()));
         var out = new StringWriter();
         var err = new StringWriter();
         CommandLine commandLine =
@@ -121,7 +140,11 @@ public final class InProcessCluster implements Closeable {
 
     /** Calls the center with curl. The exit status of the result is the HTTP status code. */
     Output runCurl(String path, String... options) throws IOException, InterruptedException {
-        Path body = Files.createTempFile(dataDirectory, "response", ".txt");
+        return runCurl(directory.getSecrets(), config.getNode("center-1"), path, options);
+    }
+
+    public static Output runCurl(ClusterSecrets secrets, NodeConfig node, String path, String... options) throws IOException, InterruptedException {
+        Path body = Files.createTempFile(secrets.directory().getParent(), "response", ".txt");
         List<String> command = new ArrayList<>(List.of(
                 "curl",
                 "--silent",
@@ -135,8 +158,7 @@ public final class InProcessCluster implements Closeable {
                 "--output",
                 body.toString(),
                 "--cacert",
-                directory.getSecrets().getAuthorityCertificateFile().toString(),
-                config.getNode("center-1").getOperatorUri() + path));
+                secrets.getAuthorityCertificateFile().toString(), node.getOperatorUri() + path));
         command.addAll(List.of(options));
         Process curl = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(curl.getInputStream().readAllBytes(), UTF_8);

@@ -1,0 +1,144 @@
+package io.gridshed.cli.release;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.cli.operator.InProcessCluster;
+import io.gridshed.cli.operator.InProcessCluster.Output;
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each release stored opens whole, and gives the answers that the release gave. */
+@ParameterizedClass
+@ValueSource(strings = "36f9b54")
+class ReleasedDataTest {
+    @Parameter
+    String release;
+
+    @TempDir
+    Path directory;
+
+    private ReleaseFixture fixture;
+
+    @BeforeEach
+    void unpackFixture() throws IOException {
+        fixture = new ReleaseFixture(release, directory);
+    }
+
+    @Test
+    void opensNodeDirectoriesAndTheSnapshotsThatItWritesFromThem() throws Exception {
+        try (var cluster = fixture.startCluster()) {
+            await().atMost(InProcessCluster.TIMEOUT).untilAsserted(() -> assertThat(cluster.runForJson("device show late-7").at("/live/exemptions/0/reason").asText()).isEqualTo("pending"));
+            assertReleasedState(cluster);
+            runCommand("backup create", directory.resolve("new-backup"));
+        }
+        try (var cluster = fixture.startCluster()) {
+            assertReleasedState(cluster);
+
+            runCommand("event cancel running");
+            for (String eventId : List.of("early", "late")) {
+                runCommand("results request", eventId);
+                Path export = directory.resolve("export-" + eventId);
+                runCommand("results export", eventId, "--output", export);
+                runAudit(export, fixture.readResponse("center", "/v1/events/" + eventId + "/results"));
+            }
+            Path statement = directory.resolve("statement");
+            String periodEnd = Mappers.JSON.readTree(statement.resolve("statement.json").toFile()).get("period_end").asText();
+            runCommand("results statement --from", periodEnd, "--to", fixture.getStopTime(), "--previous", statement, "--output", directory.resolve("next-statement"));
+        }
+    }
+
+    @Test
+    void restoresBackup() throws Exception {
+        DurableFiles.deleteTree(fixture.getDataDirectory().resolve("nodes"));
+
+        runCommand("backup restore --site center,north,south", directory.resolve("backup"));
+
+        try (var cluster = fixture.startRestoredCluster()) {
+            assertRecordedResponses("backup-results");
+            assertThat(cluster.runForJson("device show early-1").at("/live/exemptions/0/reason").asText()).isEqualTo("oxygen concentrator");
+            assertThat(cluster.runForJson("device show early-2").at("/live/exemptions/0/reason").asText()).isEqualTo("dialysis");
+        }
+    }
+
+    @Test
+    void auditsExportAndProof() throws IOException {
+        byte[] versions = Files.readAllBytes(directory.resolve("backup-results/1"));
+
+        runAudit(directory.resolve("export"), versions);
+        runAudit(directory.resolve("proof.json"), versions);
+    }
+
+    private void assertReleasedState(InProcessCluster cluster) throws Exception {
+        assertRecordedResponses("results");
+        assertRecordedResponses("state");
+        assertThat(cluster.runForJson("event status running").get("assigned_count").asInt()).isPositive();
+        Path credentials = Files.createTempDirectory(directory, "credentials").resolve("credentials.csv");
+        runCommand("device credentials --output", credentials);
+        assertThat(readKeys(credentials)).isEqualTo(readKeys(directory.resolve("final-credentials.csv")));
+        for (String prefix : List.of("early", "late")) {
+            for (String site : List.of("center", "south")) {
+                runCommand("event list --site", site, "--token-file", directory.resolve(prefix + "-dispatcher.token"));
+                assertThat(cluster.runCli("event list --site", site, "--token-file", directory.resolve(prefix + "-revoked.token")).err()).contains("revoked");
+            }
+        }
+    }
+
+    /** A page of a result must be identical. Other responses may have gained fields, and lists may have grown. */
+    private void assertRecordedResponses(String name) throws Exception {
+        List<String> requests = Files.readAllLines(directory.resolve(name, "requests"));
+        assertThat(requests).isNotEmpty();
+        for (int index = 0; index < requests.size(); index++) {
+            List<String> request = Splitter.on(' ').splitToList(requests.get(index));
+            String path = request.getLast();
+            byte[] expected = Files.readAllBytes(directory.resolve(name, String.valueOf(index + 1)));
+            byte[] actual = fixture.readResponse(request.getFirst(), path);
+            if (path.contains("/pages/") || path.contains("/rounds/")) {
+                assertThat(new String(actual, UTF_8)).as(path).isEqualTo(new String(expected, UTF_8));
+            } else {
+                assertContains(Mappers.JSON.readTree(actual), Mappers.JSON.readTree(expected), path + "#");
+            }
+        }
+    }
+
+    private static void assertContains(JsonNode actual, JsonNode expected, String pointer) {
+        if (expected.isObject()) {
+            expected.properties().forEach(field -> assertContains(actual.path(field.getKey()), field.getValue(), pointer + "/" + field.getKey()));
+        } else if (expected.isArray()) {
+            for (int index = 0; index < expected.size(); index++) {
+                assertContains(actual.path(index), expected.get(index), pointer + "/" + index);
+            }
+        } else {
+            assertThat(actual).as(pointer).isEqualTo(expected);
+        }
+    }
+
+    private void runAudit(Path export, byte[] versionsResponse) throws IOException {
+        JsonNode versions = Mappers.JSON.readTree(versionsResponse).get("versions");
+        Output output = InProcessCluster.runOffline("results audit", export, "--public-key", fixture.getDataDirectory().resolve("secrets/results-public.pem"), "--newest-hash", versions.get(versions.size() - 1).at("/event/hash").asText());
+        assertThat(output.exitStatus()).as("%s", output).isZero();
+    }
+
+    private void runCommand(String command, Object... arguments) {
+        Output output = fixture.runCli(command, arguments);
+        assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
+    }
+
+    /** Returns the columns {@code device_id} and {@code key}. The others have the cluster's ports. */
+    private static List<List<String>> readKeys(Path credentialsFile) throws IOException {
+        return Files.readAllLines(credentialsFile).stream().sorted().map(line -> Splitter.on(',').splitToList(line).subList(0, 2)).toList();
+    }
+}
