@@ -30,9 +30,23 @@ A resumed node could serve for up to a second before its next sample. Validity t
 not more than 1 s behind the last logged time. During an event, rounds keep that time at most 10 s old, so a shorter
 suspension can still go unnoticed until the sample.
 
+## A whole cell that starts with wrong clocks
+
+A cell that restarted 300 s behind let curtailments overrun their expiry by the length of its outage. One that started 2 h ahead logged that time, ended
+its exemptions, and after the repair of its clocks stayed 2 h ahead, because logged time never decreases. No vote inside the cell can notice either.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whom to believe | The center; or a vote of all sites | A vote. One wrong NTP source at the center would otherwise spread to every cell that restarts |
+| When to compare | Always; or until confirmed | Until confirmed. After that the monotonic clock is better evidence than wall clocks, which may all step together |
+| A tie | Log the earlier time and tell devices the later one; or serve nothing | Serve nothing. The first keeps dispatching and errs the right way for leases and exemptions, but devices stamp their readings with the time that they are told, and a wrong stamp is a wrong payment |
+| A wrong time that is already logged | Keep ended exemptions and revive them; or use the rebuild that follows a restore | The rebuild. It already resends everything that forbids a curtailment before dispatch resumes |
+| Who starts that repair | The cell; or an administrator | An administrator. After a blackout in which all hosts lose their clocks, the sites can agree on 1970, and an automatic reset would cancel every event of the utility |
+
+On real processes, with one region 300 s behind and another 2 h ahead, all three sites disagreed and neither cell served. When the second was repaired, it and the center outvoted
+the first. No curtailment overran (0 of 10), and no exemption ended (0 of 15).
+
 ## Known limits
 
-- A cell that restarts with wall clocks behind real time, but ahead of its log, cannot notice.
-- A cell that starts with most wall clocks far ahead logs that time, and returns at only 250 ppm. With just two voters up,
-  one such clock was enough, until the [fault audit](fault-audit.md) made a start wait for the third.
+- A cell that starts with wrong clocks and reaches no other site cannot notice.
 - The voter count comes from the configuration at start, not from the log's membership.

@@ -9,6 +9,7 @@ import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.TimeReset;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
@@ -28,7 +29,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "region",
         description = "Show the health of the regions, and rebuild a lost cell.",
-        subcommands = {RegionCommand.ShowStatus.class, RegionCommand.InitCell.class, RegionCommand.Rebuild.class})
+        subcommands = {
+            RegionCommand.ShowStatus.class,
+            RegionCommand.InitCell.class,
+            RegionCommand.Rebuild.class,
+            RegionCommand.ResetTime.class
+        })
 public final class RegionCommand {
     @Command(
             name = "status",
@@ -95,6 +101,21 @@ public final class RegionCommand {
                                 + " exists. If the whole cell is lost, stop its nodes and delete their directories first.");
             }
             ClusterInitializer.createLogs(directory, config, region);
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "reset-time",
+            description = "Take back a wrong time that the cell of --site has logged. This cancels its events.")
+    static final class ResetTime extends OperatorCommand {
+        @Override
+        protected int runCommand(OperatorClient client) throws IOException {
+            TimeReset reset = client.sendRequest(ApiRequest.createRequest("POST", TimeReset.PATH), TimeReset.class);
+            printResult(
+                    reset,
+                    out -> out.println(
+                            "Region time is " + reset.regionTime() + ". Now run 'gridshed region rebuild'."));
             return ExitStatus.SUCCESS;
         }
     }

@@ -1,10 +1,5 @@
 package io.gridshed.cli.operator;
 
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.node.SystemTimeSource;
-import io.gridshed.core.time.TimeSource;
-import java.time.ZoneId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -17,11 +12,15 @@ import io.gridshed.api.cluster.ClusterInitializer;
 import io.gridshed.api.cluster.ClusterLayout;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.ClusterSecrets;
+import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
+import io.gridshed.core.time.TimeSource;
 import io.gridshed.region.RegionNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -64,7 +63,9 @@ public final class InProcessCluster implements Closeable {
     }
 
     InProcessCluster(Path dataDirectory, List<String> regions, int readingIntervalS, ZoneId zone) throws IOException {
-        this(initializeCluster(dataDirectory, createConfig(regions, zone, readingIntervalS)), SystemTimeSource.INSTANCE);
+        this(
+                initializeCluster(dataDirectory, createConfig(regions, zone, readingIntervalS)),
+                SystemTimeSource.INSTANCE);
         awaitRegions();
     }
 
@@ -79,11 +80,18 @@ public final class InProcessCluster implements Closeable {
         }
     }
 
-    public static ClusterConfig createConfig(List<String> regions, ZoneId timeZone, int readingIntervalS) throws IOException {
-        ClusterConfig layout = new ClusterLayout(regions, timeZone, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
+    public static ClusterConfig createConfig(List<String> regions, ZoneId timeZone, int readingIntervalS)
+            throws IOException {
+        ClusterConfig layout =
+                new ClusterLayout(regions, timeZone, 1, 1, 0, readingIntervalS).createConfigOnFreePorts();
         // Generous, so that a slow machine cannot turn an acknowledgement into a pending outcome.
         JsonNode timeouts = Mappers.JSON.valueToTree(Map.of("quote_timeout", "PT20S", "delivery_timeout", "PT20S"));
-        return new ClusterConfig(layout.formatVersion(), layout.readingIntervalS(), layout.regions(), layout.nodes(), Map.of("center", timeouts));
+        return new ClusterConfig(
+                layout.formatVersion(),
+                layout.readingIntervalS(),
+                layout.regions(),
+                layout.nodes(),
+                Map.of("center", timeouts));
     }
 
     private static Path initializeCluster(Path dataDirectory, ClusterConfig config) throws IOException {
@@ -92,6 +100,10 @@ public final class InProcessCluster implements Closeable {
     }
 
     void startSite(String site) throws IOException {
+        startSite(site, timeSource);
+    }
+
+    void startSite(String site, TimeSource timeSource) throws IOException {
         Closer closer = Closer.create();
         nodes.put(site, closer);
         NodeContext context = NodeContext.openContext(directory, site + "-1", timeSource);
@@ -143,7 +155,8 @@ public final class InProcessCluster implements Closeable {
         return runCurl(directory.getSecrets(), config.getNode("center-1"), path, options);
     }
 
-    public static Output runCurl(ClusterSecrets secrets, NodeConfig node, String path, String... options) throws IOException, InterruptedException {
+    public static Output runCurl(ClusterSecrets secrets, NodeConfig node, String path, String... options)
+            throws IOException, InterruptedException {
         Path body = Files.createTempFile(secrets.directory().getParent(), "response", ".txt");
         List<String> command = new ArrayList<>(List.of(
                 "curl",
@@ -158,7 +171,8 @@ public final class InProcessCluster implements Closeable {
                 "--output",
                 body.toString(),
                 "--cacert",
-                secrets.getAuthorityCertificateFile().toString(), node.getOperatorUri() + path));
+                secrets.getAuthorityCertificateFile().toString(),
+                node.getOperatorUri() + path));
         command.addAll(List.of(options));
         Process curl = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(curl.getInputStream().readAllBytes(), UTF_8);

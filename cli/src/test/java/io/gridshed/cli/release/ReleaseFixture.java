@@ -15,6 +15,7 @@ import io.gridshed.api.config.SecretGenerator;
 import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.cli.operator.InProcessCluster.Output;
+import io.gridshed.cli.operator.OffsetTimeSource;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -33,34 +34,27 @@ final class ReleaseFixture {
     private final Instant stopTime;
     private final TimeSource timeSource;
 
-    private record OffsetTimeSource(long offsetMillis) implements TimeSource {
-        @Override
-        public long getEpochMillis() {
-            return System.currentTimeMillis() + offsetMillis;
-        }
-
-        @Override
-        public long getMonotonicNanos() {
-            return System.nanoTime();
-        }
-    }
-
     ReleaseFixture(String release, Path directory) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + ".zip"))) {
             for (Path entry : DurableFiles.listTree(archive.getPath(""))) {
                 if (Files.isRegularFile(entry)) {
                     Path file = directory.resolve(entry.toString());
                     MoreFiles.createParentDirectories(file);
-                    Files.setPosixFilePermissions(Files.copy(entry, file), PosixFilePermissions.fromString("rw-------"));
+                    Files.setPosixFilePermissions(
+                            Files.copy(entry, file), PosixFilePermissions.fromString("rw-------"));
                 }
             }
         }
-        stopTime = Instant.parse(Files.readString(directory.resolve("stop-time")).strip());
+        stopTime =
+                Instant.parse(Files.readString(directory.resolve("stop-time")).strip());
         timeSource = new OffsetTimeSource(stopTime.plusSeconds(1).toEpochMilli() - System.currentTimeMillis());
         dataDirectory = directory.resolve("cluster");
         ClusterDirectory cluster = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig stored = cluster.readConfig();
-        config = InProcessCluster.createConfig(stored.regions().stream().map(RegionConfig::name).toList(), stored.regions().getFirst().timeZone(), stored.readingIntervalS());
+        config = InProcessCluster.createConfig(
+                stored.regions().stream().map(RegionConfig::name).toList(),
+                stored.regions().getFirst().timeZone(),
+                stored.readingIntervalS());
         Files.delete(cluster.configFile());
         cluster.writeConfig(config);
         secrets = cluster.getSecrets();
@@ -89,19 +83,24 @@ final class ReleaseFixture {
     InProcessCluster startRestoredCluster() throws IOException {
         var cluster = new InProcessCluster(dataDirectory, SystemTimeSource.INSTANCE);
         for (RegionConfig region : config.regions()) {
-            await().atMost(InProcessCluster.TIMEOUT).until(() -> runCli("region rebuild --old-nodes-retired --exemptions-reconciled", region.name()), output -> output.exitStatus() == 0);
+            await().atMost(InProcessCluster.TIMEOUT)
+                    .until(
+                            () -> runCli("region rebuild --old-nodes-retired --exemptions-reconciled", region.name()),
+                            output -> output.exitStatus() == 0);
         }
         cluster.awaitRegions();
         return cluster;
     }
 
     Output runCli(String command, Object... arguments) {
-        return InProcessCluster.runOffline(command, ObjectArrays.concat(arguments, (Object) ("--data-dir=" + dataDirectory)));
+        return InProcessCluster.runOffline(
+                command, ObjectArrays.concat(arguments, (Object) ("--data-dir=" + dataDirectory)));
     }
 
     /** Returns the body of a GET request that must succeed. */
     byte[] readResponse(String site, String path) throws IOException, InterruptedException {
-        Output output = InProcessCluster.runCurl(secrets, config.getNode(site + "-1"), path, "--oauth2-bearer", secrets.readAdministratorToken());
+        Output output = InProcessCluster.runCurl(
+                secrets, config.getNode(site + "-1"), path, "--oauth2-bearer", secrets.readAdministratorToken());
         assertThat(output.exitStatus()).as("%s: %s", path, output).isEqualTo(200);
         return output.out().getBytes(UTF_8);
     }

@@ -88,11 +88,38 @@ public final class RegionStateMachine implements RegionState {
      * @param logIndex above the backup's last index. The new log continues after it.
      */
     public void detachFromCell(long logIndex) {
-        LocalAction.Builder cancel = LocalAction.newBuilder()
+        LocalAction cancel = createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup");
+        clearCellIdentity();
+        if (!data.events.getUnfinishedEvents().isEmpty()) {
+            ControlResult result = applyEntry(
+                    logIndex,
+                    createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
+            checkState(result.getRejection() == Rejection.REJECTION_NONE, "Cannot cancel: %s", result.getDetail());
+        }
+    }
+
+    private ControlResult resetTime(EntryContext context, ControlEntry entry) {
+        // The cancel takes effect at the wrong time, so that times in an event's history never decrease.
+        ControlResult result = new LocalActionApplier(data, context, entry.getFormatVersion())
+                .applyAction(createCancelOfAllEvents(
+                        context.logIndex(), entry.getResetTime().getPrincipal(), "Region time was reset"));
+        clearCellIdentity();
+        data.header = data.header.toBuilder()
+                .setLoggedTimeMillis(entry.getTimeMillis())
+                .build();
+        return result;
+    }
+
+    private LocalAction createCancelOfAllEvents(long logIndex, String principal, String reason) {
+        return LocalAction.newBuilder()
                 .setRequestId("restore-" + getEpoch() + "-" + logIndex)
-                .setPrincipal("restore")
-                .setReason("The cell was restored from a backup")
-                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true));
+                .setPrincipal(principal)
+                .setReason(reason)
+                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true))
+                .build();
+    }
+
+    private void clearCellIdentity() {
         data.header = data.header.toBuilder()
                 .clearCellId()
                 .clearEpoch()
@@ -101,12 +128,6 @@ public final class RegionStateMachine implements RegionState {
                 .setIsRebuilding(true)
                 .setIsRestored(true)
                 .build();
-        if (!data.events.getUnfinishedEvents().isEmpty()) {
-            ControlResult result = applyEntry(
-                    logIndex,
-                    createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
-            checkState(result.getRejection() == Rejection.REJECTION_NONE, "Cannot cancel: %s", result.getDetail());
-        }
     }
 
     /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
@@ -302,6 +323,7 @@ public final class RegionStateMachine implements RegionState {
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION ->
                 new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
+            case RESET_TIME -> resetTime(context, entry);
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };

@@ -115,7 +115,8 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                 otherSites.size() + 1);
         firstComparisonNanos = Objects.requireNonNullElse(firstComparisonNanos, nowNanos);
         if (outcome instanceof SiteComparison.Uncontradicted(boolean isConfirmed)) {
-            if (!isConfirmed && nowNanos - firstComparisonNanos < SITE_TIMEOUT.toNanos()) {
+            // A contradiction stands while the sites that raised it are silent.
+            if (!isConfirmed && (clock.isContradicted() || nowNanos - firstComparisonNanos < SITE_TIMEOUT.toNanos())) {
                 return;
             }
         } else if (!clock.isContradicted()) {

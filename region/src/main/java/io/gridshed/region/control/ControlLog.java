@@ -16,6 +16,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.ResetTimeEntry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
@@ -24,6 +25,7 @@ import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -148,6 +150,16 @@ public final class ControlLog implements ControlPlane {
                 : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));
     }
 
+    /** Lowers the logged time to that of the other sites. Returns nothing unless they agree on an earlier time. */
+    Optional<CompletableFuture<ControlResult>> resetTime(String principal) {
+        return clock.findTimeBehindLog(state.getLoggedTimeMillis()).stream()
+                .mapToObj(timeMillis -> RegionStateMachine.createEntry(timeMillis)
+                        .setResetTime(ResetTimeEntry.newBuilder().setPrincipal(principal))
+                        .build())
+                .findFirst()
+                .map(entry -> log.appendEntry(entry.toByteArray()).thenApply(ControlLog::parseResult));
+    }
+
     /** Completes acknowledgements, commits queued opt-outs and, on the leader, commits whatever time has made due. */
     public void runMaintenance() {
         effects.completeDueWaits();
@@ -222,8 +234,10 @@ public final class ControlLog implements ControlPlane {
     private CompletableFuture<ControlResult> appendEntry(Consumer<ControlEntry.Builder> setContent) {
         // Logged time never decreases, so one entry from a clock that is far ahead would end every event.
         if (!isClockValid()) {
-            return CompletableFuture.failedFuture(
-                    new LogUnavailableException("This node's region time does not yet agree with its cell"));
+            return CompletableFuture.failedFuture(new LogUnavailableException(
+                    clock.isContradicted()
+                            ? "Other sites contradict this region's time. Check the clocks of all hosts."
+                            : "This node's region time does not yet agree with its cell"));
         }
         ControlEntry.Builder entry = RegionStateMachine.createEntry(getRegionTimeMillis());
         setContent.accept(entry);

@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -72,7 +73,9 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     /** Returns the region's own operator API, which works while the center is unreachable. */
     public List<Route> createRoutes() {
-        return LocalRoutes.createRoutes(localOperations, timeZone);
+        List<Route> routes = new ArrayList<>(LocalRoutes.createRoutes(localOperations, timeZone));
+        routes.add(TimeResetRoute.createRoute(control));
+        return routes;
     }
 
     /** Returns the log, for its status and membership. */

@@ -1,0 +1,16 @@
+package io.gridshed.cli.operator;
+
+import io.gridshed.core.time.TimeSource;
+
+/** The clocks of a host whose wall clock is ahead by {@code offsetMillis}. */
+public record OffsetTimeSource(long offsetMillis) implements TimeSource {
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis() + offsetMillis;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+}
