@@ -58,5 +58,8 @@ kWh, against the same appliances and arms with working meters, and in parenthese
 
 A fault inside the range hides its device's shed, so 1% of meters cost 1%. A dead meter on a battery or charger looks idle and qualifies.
 
+One survey of 135,000 devices with 288 readings each took 0.7 and 1.0 s on a busy machine, which extrapolates to 9-14 s for a region of 1.8M.
+That rules out the first round, whose whole budget is 1.4 s.
+
 I expected no working meter to be disqualified. 608 of 2,000,000 were, each with a modelled history of 0 for the whole day: the history of a water
 heater draws its heating periods independently, and sometimes draws none. That costs 0.03% of the devices and no accuracy.

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Writes devices as a device file whose import changes nothing. A default is an empty value. */
-final class DeviceFileWriter {
+public final class DeviceFileWriter {
     private static final List<String> COLUMNS = List.of(
             "device_id",
             "region",
@@ -30,7 +30,7 @@ final class DeviceFileWriter {
 
     private DeviceFileWriter() {}
 
-    static void writeDevices(Stream<EnrolledDevice> devices, OutputStream output) throws IOException {
+    public static void writeDevices(Stream<EnrolledDevice> devices, OutputStream output) throws IOException {
         var writer = new CsvWriter(output, COLUMNS);
         for (var iterator = devices.iterator(); iterator.hasNext(); ) {
             EnrolledDevice device = iterator.next();

@@ -2,7 +2,6 @@ package io.gridshed.simulator.fleet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
-import io.gridshed.api.csv.CsvWriter;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
@@ -10,8 +9,9 @@ import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.registry.DeviceFileWriter;
+import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.population.Feeder;
 import io.gridshed.simulator.fleet.population.Population;
@@ -24,21 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Enrolls a population through the operator API, as a utility would. Repeating it changes nothing. */
 public final class Enrollment {
-    private static final List<String> DEVICE_FILE_COLUMNS = List.of(
-            "device_id",
-            "region",
-            "device_type",
-            "rated_kw",
-            "home_id",
-            "substation",
-            "feeder",
-            "metering",
-            "refresh_s",
-            "meter_min_kw",
-            "meter_max_kw");
 
     private static final int MAX_ATTEMPT_COUNT = 10;
 
@@ -95,34 +85,20 @@ public final class Enrollment {
     /** Writes the input of {@code device import}. */
     public static void writeDeviceFile(Population population, Path file) throws IOException {
         ApplianceModel appliances = population.createApplianceModel(0);
-        try (var output = new BufferedOutputStream(Files.newOutputStream(file));
-                var writer = new CsvWriter(output, DEVICE_FILE_COLUMNS)) {
-            for (int device = 0; device < population.getDeviceCount(); device++) {
-                Feeder feeder = population.getFeeder(device);
-                DeviceRecord.Builder record =
-                        appliances.createRecord(device, population.getType(device), feeder.region());
-                writer.addText(Population.formatDeviceId(device))
-                        .addText(feeder.region())
-                        .addText(population.getType(device).getExternalName())
-                        .addNumber(record.getRatedWatts() / 1000.0)
-                        .addText("h" + population.getHome(device))
-                        .addText(feeder.substation())
-                        .addText(feeder.feederId())
-                        .addText(MeteringKind.ALL.get(record.getMeteringKind()).getExternalName())
-                        .addNumber(record.getRefreshSeconds());
-                addMeterBound(writer, -record.getMeterExportLimitWatts());
-                addMeterBound(writer, record.getMeterImportLimitWatts());
-                writer.endRow();
-            }
-        }
-    }
-
-    /** Writes an empty value for {@code watts} of 0, which selects the default. */
-    private static void addMeterBound(CsvWriter writer, int watts) throws IOException {
-        if (watts == 0) {
-            writer.addText("");
-        } else {
-            writer.addNumber(watts / 1000.0);
+        Stream<EnrolledDevice> devices = IntStream.range(0, population.getDeviceCount())
+                .mapToObj(device -> {
+                    Feeder feeder = population.getFeeder(device);
+                    DeviceRecord record = appliances
+                            .createRecord(device, population.getType(device), feeder.region())
+                            .setDeviceId(Population.formatDeviceId(device))
+                            .setHomeId("h" + population.getHome(device))
+                            .setSubstation(feeder.substation())
+                            .setFeeder(feeder.feederId())
+                            .build();
+                    return new EnrolledDevice(device, feeder.region(), record);
+                });
+        try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
+            DeviceFileWriter.writeDevices(devices, output);
         }
     }
 
