@@ -28,3 +28,17 @@ protective one that the file lacks. A medical or status column is judged by its 
 One log entry per 1,000 rows was the first plan. One request per row needs no new entry type, and gives each home its own
 audit entry and its own removal; 64 are in flight. The import never removes an exemption, because a truncated file would then
 unprotect homes. An ambiguous end resolves toward more protection: the end of the day, in the latest of the regions' zones.
+
+## Measurements
+
+One run, on a center and two regions of one process each, with 12 cores of a busy machine and 1M devices:
+
+| Step | Time |
+|---|---|
+| Import of the 1M devices, with the spelling checks | 9.7 s |
+| Import of one more device, which scans the directory | 1.1 s |
+| A medical list of 50,000 homes, until acknowledged | 15.8 s |
+| Export of all devices; search for one home among them | 1.7 s; 0.9 s |
+
+That rate made the batched entry unnecessary. Accepting unenrolled identifiers has a cost that showed when the list was saved in
+54 other forms: a stray line of punctuation became an exempt device. A row now needs a letter or digit in an identifier.

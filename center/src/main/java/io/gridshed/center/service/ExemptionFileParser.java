@@ -79,7 +79,7 @@ final class ExemptionFileParser {
         String deviceId = DeviceFileParser.checkIdentifier(
                 columns.deviceId(), columns.deviceId().getOptionalText());
         String homeId = DeviceFileParser.readName(columns.homeId());
-        if (deviceId.isEmpty() && homeId.isEmpty()) {
+        if ((deviceId + homeId).codePoints().noneMatch(Character::isLetterOrDigit)) {
             throw reader.createError("the row has neither a home_id nor a device_id; add one, or remove the row");
         }
         deviceSpellings.addId(deviceId);

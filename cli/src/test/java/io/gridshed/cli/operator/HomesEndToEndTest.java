@@ -154,6 +154,7 @@ class HomesEndToEndTest {
                 "exemption import",
                 "home_id,until\nh20,06/07/2090\n",
                 "line 2: until='06/07/2090' has an ambiguous order");
+        assertRefused("exemption import", "home_id\nh20\n---\n", "line 3: the row has neither");
         assertThat(cluster.runCli("home show h20").err()).contains("Unknown home_id");
 
         cluster.runForJson("exemption import --date-format DD/MM/YYYY", writeFile("home_id,until\nh20,06/07/2090\n"));
