@@ -139,7 +139,7 @@ public final class RegionInputs {
                 });
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
-            case FINISH_REBUILD, RELEASE_DEVICES, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}
+            case FINISH_REBUILD, RELEASE_DEVICES, NARROW_RESTRICTION, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");
         }
     }
@@ -167,7 +167,7 @@ public final class RegionInputs {
                 checkDuration("ramp_millis", action.getCancel().getRampMillis());
             }
             case ADD_RESTRICTION -> checkRestriction(action.getAddRestriction());
-            case REMOVE_RESTRICTIONS, RECORDED_ACTION -> {}
+            case REMOVE_RESTRICTIONS, RECORDED_ACTION, NARROW_RESTRICTION_ID -> {}
             case ACTION_NOT_SET -> throw new IllegalArgumentException("The local action is empty");
         }
     }

@@ -145,7 +145,7 @@ public final class ControlLog implements ControlPlane {
     /** Commits an action of the region's own API, and completes when it is in effect. */
     public CompletableFuture<ControlResult> applyLocalAction(LocalAction action) {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setLocalAction(action));
-        return action.hasRemoveRestrictions()
+        return action.hasNarrowRestrictionId()
                 ? commit
                 : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));
     }
