@@ -170,7 +170,9 @@ final class CenterRecovery {
                             .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())
                             .add(
                                     release.hasTransferRecord()
-                                            ? release.getTransferRecord()
+                                            ? release.getTransferRecord().toBuilder()
+                                                    .setDevice(registry.getDeviceRecord(deviceIndex))
+                                                    .build()
                                             : createTransferRecord(registry.getDeviceRecord(deviceIndex)));
                 }
             }

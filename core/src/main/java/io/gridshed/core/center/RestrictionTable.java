@@ -235,21 +235,22 @@ public final class RestrictionTable {
 
     /**
      * A region gets all homes and all devices that were never enrolled, since it may get them later, and those of {@code devices}
-     * that it holds or held last, unless their homes cover them.
+     * that it held last, or holds outside those homes.
      */
     private void sendRestriction(Restriction restriction, RoaringBitmap devices, String region, String requestId) {
         Restriction.Builder part = restriction.toBuilder().clearDeviceIds();
         if (restriction.getAcceptsUnenrolled()) {
             part.addAllUnownedDeviceIds(directory.listUnknownIds(restriction.getDeviceIdsList()));
         }
-        for (int index : RoaringBitmap.andNot(devices, directory.findHomeDevices(restriction.getHomeIdsList()))) {
+        RoaringBitmap homeDevices = directory.findHomeDevices(restriction.getHomeIdsList());
+        for (int index : devices) {
             if (!directory.getRegion(index).equals(region) || !isSentToRegion(index)) {
                 continue;
             }
-            if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
-                part.addDeviceIds(directory.getDeviceId(index));
-            } else {
+            if (directory.getOwnership(index) != DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
                 part.addUnownedDeviceIds(directory.getDeviceId(index));
+            } else if (!homeDevices.contains(index)) {
+                part.addDeviceIds(directory.getDeviceId(index));
             }
         }
         if (part.getDeviceIdsCount() + part.getUnownedDeviceIdsCount() + part.getHomeIdsCount() > 0) {

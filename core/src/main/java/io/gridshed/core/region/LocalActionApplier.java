@@ -67,7 +67,7 @@ final class LocalActionApplier {
 
     /** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
     private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
-        new RestrictionApplier(data, context).addRestriction(restriction);
+        new RestrictionApplier(data, context).addRestriction(restriction, _ -> true);
         if (formatVersion > 1) {
             for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) {
                 record.addDeviceIds(data.registry.getDeviceId(deviceIndex));

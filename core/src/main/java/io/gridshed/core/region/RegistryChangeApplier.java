@@ -91,7 +91,8 @@ final class RegistryChangeApplier {
             case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
             case ADD_RESTRICTION ->
-                result.mergeFrom(new RestrictionApplier(data, context).addRestriction(change.getAddRestriction()));
+                result.mergeFrom(new RestrictionApplier(data, context)
+                        .addRestriction(change.getAddRestriction(), this::isRecordCurrent));
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
                         change.getRemoveRestrictions().getRestrictionIdsList());
@@ -105,6 +106,13 @@ final class RegistryChangeApplier {
                 throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
         }
         return result.build();
+    }
+
+    /** A restored cell has the backup's record until the center sends the device, and then every restriction again. */
+    private boolean isRecordCurrent(int deviceIndex) {
+        return formatVersion == 1
+                || !data.header.getIsRestored()
+                || !new RestoreApplier(data, context).isUnconfirmed(deviceIndex);
     }
 
     private ControlResult setEpoch(SetEpoch request) {

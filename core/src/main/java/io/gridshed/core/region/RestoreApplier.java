@@ -65,7 +65,7 @@ final class RestoreApplier {
         new EnrollmentApplier(data, context.withEpoch(0)).releaseOwnership(release.build(), context.createResult());
     }
 
-    private boolean isUnconfirmed(int deviceIndex) {
+    boolean isUnconfirmed(int deviceIndex) {
         return data.shadows.getShadow(deviceIndex).getEpoch() < context.epoch();
     }
 }

@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies exemptions and opt-outs, and releases the devices concerned in the same entry. */
@@ -22,10 +23,12 @@ final class RestrictionApplier {
         this.context = context;
     }
 
-    ControlResult addRestriction(Restriction restriction) {
+    /** @param isHomeCurrent false for a device whose stored home may be one that it has left */
+    ControlResult addRestriction(Restriction restriction, IntPredicate isHomeCurrent) {
         ControlResult.Builder result = context.createResult();
         RoaringBitmap devices = data.findOwnedDevices(restriction.getDeviceIdsList(), result::addSkippedDeviceIds);
-        devices.or(data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList()));
+        devices.or(Bitmaps.filterBitmap(
+                data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList()), isHomeCurrent));
         Optional<Restriction> active = data.restrictions.addRestriction(restriction, devices);
         if (active.isPresent()) {
             result.setAddedCount(devices.getCardinality());

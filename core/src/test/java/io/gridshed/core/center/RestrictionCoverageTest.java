@@ -145,8 +145,7 @@ class RestrictionCoverageTest {
         center.importDevices("north", "h2", "n2");
         releaseDevice("s1", "north");
         center.deliverAllItems();
-        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell("north", backup)));
-        center.sendEpoch("north");
+        restoreNorth(backup);
         center.rebuildCell("south");
 
         assertThat(center.isExempt("north", "n1")).isFalse();
@@ -166,6 +165,40 @@ class RestrictionCoverageTest {
         assertThat(center.state.getRestrictions().listRestrictions())
                 .singleElement()
                 .matches(RestrictionRecord::getIsRemoved);
+    }
+
+    @Test
+    void recoversTheHomeExemptionOfARemovedDeviceFromARestoredCell() {
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        List<SnapshotPart> cellBackup =
+                center.getCell("north").captureSnapshot().toList();
+        center.importDevices("north", "h2", "d1");
+        exemptHome("x1", "h2");
+        releaseDevice("d1", "");
+        center.deliverAllItems();
+        restoreNorth(cellBackup);
+        center.importDevices("south", "h1", "d1");
+        center.deliverNextItem("north");
+        center.restoreCenter(centerBackup);
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
+
+    @Test
+    void coversNoDeviceThroughTheHomeThatItHadInTheBackup() {
+        center.importDevices("north", "h1", "d1", "d2");
+        center.deliverAllItems();
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        center.importDevices("north", "h2", "d1");
+        center.deliverAllItems();
+        exemptHome("x1", "h1");
+        restoreNorth(backup);
+
+        assertThat(center.getCell("north").getExemptDevices()).containsExactly(center.getCellIndex("north", "d2"));
     }
 
     @Property(seed = "1", tries = 500)
@@ -214,6 +247,12 @@ class RestrictionCoverageTest {
                     .as(deviceId)
                     .isEqualTo(expectedIds.contains(deviceId));
         }
+    }
+
+    private void restoreNorth(List<SnapshotPart> backup) {
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell("north", backup)));
+        center.sendEpoch("north");
+        center.deliverAllItems();
     }
 
     private Decision exemptHome(String restrictionId, String homeId) {
