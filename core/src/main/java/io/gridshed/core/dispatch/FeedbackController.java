@@ -25,7 +25,7 @@ final class FeedbackController {
     private static final double DEADBAND_STANDARD_ERRORS = 0.25;
 
     /** How far the shed may exceed the target, as a share of it, if every outstanding addition takes effect. */
-    private static final double OVERSHOOT_FRACTION = 0.04;
+    private static final double OVERSHOOT_FRACTION = 0.03;
 
     /** How far it may fall below the target if every outstanding release takes its largest effect. */
     private static final double UNDERSHOOT_FRACTION = 0.08;
@@ -54,7 +54,10 @@ final class FeedbackController {
         this.estimate = estimate;
         this.settling = settling;
         double elapsedSeconds = (nowMillis - previous.getTimeMillis()) / 1000.0;
-        if (!previous.hasPredictedWatts() || elapsedSeconds > MAXIMUM_GAP_ROUNDS * roundIntervalSeconds) {
+        // A prediction without settling curves, as release 0.1.0 logged it, is not comparable with this one.
+        if (!previous.hasPredictedWatts()
+                || previous.getSettlingCount() == 0
+                || elapsedSeconds > MAXIMUM_GAP_ROUNDS * roundIntervalSeconds) {
             driftWattsPerSecond = 0;
             return;
         }
@@ -86,8 +89,15 @@ final class FeedbackController {
                 DRIFT_RELATIVE_ERROR * driftWattsPerSecond * estimate.reportAgeSeconds());
     }
 
-    /** Returns the expected effect of the commands that are in flight or settling. */
-    double getPendingWatts() {
+    /** Returns the effect of the commands that are in flight or settling, if every outstanding addition takes effect. */
+    double getSettlingWatts() {
+        return estimate.pendingWatts()
+                + settling.additions().maximumWatts()
+                - settling.releases().expectedWatts();
+    }
+
+    /** Returns the expected effect of those commands. */
+    private double getPendingWatts() {
         return estimate.pendingWatts()
                 + settling.additions().expectedWatts()
                 - settling.releases().expectedWatts();
@@ -102,7 +112,7 @@ final class FeedbackController {
     }
 
     /** Returns the forecast if every outstanding addition takes effect. */
-    double getUpperForecastWatts() {
+    private double getUpperForecastWatts() {
         return getForecastWatts()
                 + settling.additions().maximumWatts()
                 - settling.additions().expectedWatts();
@@ -114,14 +124,19 @@ final class FeedbackController {
      * @param eventHours the time since the event's first devices began, in preview intervals
      */
     double getCorrectionWatts(double targetWatts, double eventHours) {
-        double errorWatts = targetWatts - getForecastWatts();
-        double limitWatts = errorWatts > 0
-                ? (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts()
-                : getReleaseLimitWatts(targetWatts, eventHours);
-        double correctionWatts = Math.min(Math.abs(errorWatts), limitWatts);
+        double distantLossWatts =
+                settling.releases().expectedWatts() - settling.releases().imminentWatts();
+        double additionWatts = Math.min(
+                        targetWatts - getForecastWatts(),
+                        (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts())
+                - distantLossWatts;
+        double releaseWatts = Math.min(getForecastWatts() - targetWatts, getReleaseLimitWatts(targetWatts, eventHours));
         double deadbandWatts = Math.max(
                 DEADBAND_TARGET_FRACTION * targetWatts, DEADBAND_STANDARD_ERRORS * estimate.standardErrorWatts());
-        return correctionWatts > deadbandWatts ? Math.copySign(correctionWatts, errorWatts) : 0;
+        if (additionWatts > deadbandWatts) {
+            return additionWatts;
+        }
+        return releaseWatts > deadbandWatts ? -releaseWatts : 0;
     }
 
     private double getReleaseLimitWatts(double targetWatts, double eventHours) {

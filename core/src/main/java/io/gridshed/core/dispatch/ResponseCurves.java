@@ -79,7 +79,7 @@ final class ResponseCurves {
     ResponseCurves(List<RegionEvent> events, DispatchSettings settings) {
         for (RegionEvent event : events.subList(Math.max(0, events.size() - CONSULTED_EVENT_COUNT), events.size())) {
             for (TypeSettling settling : event.controllerState().getSettlingList()) {
-                var curve = new SettlingCurve(
+                var curve = SettlingCurve.fromAdditions(
                         settling.getAdditions(), settling.getPriorRatio(), getResponseTimeoutMillis(settings));
                 if (curve.isComplete() && curve.getReportCount() >= MINIMUM_SETTLING_REPORT_COUNT) {
                     settlingCurvesByType.put(DeviceType.valueOf(settling.getDeviceType()), curve);

@@ -90,8 +90,11 @@ final class RoundControl {
         boolean isLimited = targetWatts > 0 && applyCorrection(controller);
         controller.saveState(controllerState, decision.getAdjustmentWatts());
         // Additions that may still settle count in full, so that the center moves no share because of a delay.
-        double capacityWatts =
-                Math.max(0, controller.getUpperForecastWatts() + inputs.supply().getCapacityWatts());
+        double capacityWatts = Math.max(
+                0,
+                controller.getPresentShedWatts()
+                        + controller.getSettlingWatts()
+                        + inputs.supply().getCapacityWatts());
         double deliverableWatts = capacityWatts;
         if (isLimited) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT);
@@ -100,7 +103,7 @@ final class RoundControl {
         measurement
                 .setShedWatts(controller.getPresentShedWatts())
                 .setEstimatedWatts(estimate.estimatedWatts())
-                .setSettlingWatts(controller.getPendingWatts())
+                .setSettlingWatts(controller.getSettlingWatts())
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
                 .setCapacityWatts(capacityWatts)
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));

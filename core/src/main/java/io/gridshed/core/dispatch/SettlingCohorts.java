@@ -8,12 +8,19 @@ final class SettlingCohorts {
     private final double[] responseWatts;
     private final double[] fullWatts;
 
-    /** The response that is still to be reported, as a magnitude. */
-    record Pending(double expectedWatts, double maximumWatts) {
-        static final Pending NONE = new Pending(0, 0);
+    /**
+     * The response that is still to be reported, as a magnitude.
+     *
+     * @param imminentWatts the part of {@code expectedWatts} that arrives within the prediction's horizon
+     */
+    record Pending(double imminentWatts, double expectedWatts, double maximumWatts) {
+        static final Pending NONE = new Pending(0, 0, 0);
 
         Pending addPending(Pending other) {
-            return new Pending(expectedWatts + other.expectedWatts, maximumWatts + other.maximumWatts);
+            return new Pending(
+                    imminentWatts + other.imminentWatts,
+                    expectedWatts + other.expectedWatts,
+                    maximumWatts + other.maximumWatts);
         }
     }
 
@@ -61,15 +68,18 @@ final class SettlingCohorts {
     }
 
     /** Multiplies each cohort's measured outstanding response by the share of it that {@code curve} predicts. */
-    Pending predictPending(SettlingCurve curve) {
+    Pending predictPending(SettlingCurve curve, int horizonSteps) {
+        double imminentWatts = 0;
         double expectedWatts = 0;
         double maximumWatts = 0;
         for (int step = 0; step < deviceCounts.length; step++) {
             double outstandingWatts = curve.getFullRatio() * fullWatts[step] - responseWatts[step];
+            imminentWatts += outstandingWatts * curve.getImminentArrivalFraction(step, horizonSteps);
             expectedWatts += outstandingWatts * curve.getExpectedArrivalFraction(step);
             maximumWatts += outstandingWatts * curve.getMaximumArrivalFraction(step);
         }
         expectedWatts = Math.max(0, expectedWatts);
-        return new Pending(expectedWatts, Math.max(expectedWatts, maximumWatts));
+        return new Pending(
+                Math.clamp(imminentWatts, 0, expectedWatts), expectedWatts, Math.max(expectedWatts, maximumWatts));
     }
 }

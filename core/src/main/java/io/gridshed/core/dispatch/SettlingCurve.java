@@ -22,6 +22,9 @@ final class SettlingCurve {
     /** Some devices never respond, so extrapolation stops at this share of the prior. */
     private static final double EXPECTED_PRIOR_FRACTION = 0.93;
 
+    /** Every release takes effect, so at least this share of its unobserved response is expected. */
+    private static final double PRESUMED_RELEASE_FRACTION = 0.4;
+
     /** The largest ratio between the rises in consecutive thirds of the curve that extrapolation assumes. */
     private static final double MAXIMUM_RISE_RATIO = 0.8;
 
@@ -43,19 +46,27 @@ final class SettlingCurve {
     private final double expectedRatio;
     private final double maximumRatio;
 
-    /** @param priorRatio the final value to assume before any report */
-    SettlingCurve(SettlingSamples samples, double priorRatio, long responseTimeoutMillis) {
+    private SettlingCurve(
+            SettlingSamples samples, double priorRatio, double presumedFraction, long responseTimeoutMillis) {
         this.priorRatio = priorRatio;
         timeoutSteps = (double) responseTimeoutMillis / STEP_MILLIS;
         reportCount = samples.getReportCountsList().stream().reduce(0f, Math::max);
         ratios = computeRatios(samples, MINIMUM_REPORT_FRACTION * reportCount);
         double observedRatio = getObservedRatio();
-        double riseRatio = extrapolateRise();
-        double outstandingRatio = Math.max(0, priorRatio - observedRatio);
+        double outstandingRatio = Math.max(0, priorRatio - observedRatio) * getUnexpiredFraction(ratios.length - 1);
+        double riseRatio = Math.max(extrapolateRise(), presumedFraction * outstandingRatio);
         expectedRatio =
                 Math.max(observedRatio, Math.min(EXPECTED_PRIOR_FRACTION * priorRatio, observedRatio + riseRatio));
-        maximumRatio =
-                Math.max(expectedRatio, observedRatio + outstandingRatio * getUnexpiredFraction(ratios.length - 1));
+        maximumRatio = Math.max(expectedRatio, observedRatio + outstandingRatio);
+    }
+
+    /** @param priorRatio the final value to assume before any report */
+    static SettlingCurve fromAdditions(SettlingSamples samples, double priorRatio, long responseTimeoutMillis) {
+        return new SettlingCurve(samples, priorRatio, 0, responseTimeoutMillis);
+    }
+
+    static SettlingCurve fromReleases(SettlingSamples samples, long responseTimeoutMillis) {
+        return new SettlingCurve(samples, 1, PRESUMED_RELEASE_FRACTION, responseTimeoutMillis);
     }
 
     /** Returns the number of steps for which commands are tracked. */
@@ -80,6 +91,12 @@ final class SettlingCurve {
     /** Returns the share of the response outstanding at {@code step} that is expected to arrive. */
     double getExpectedArrivalFraction(int step) {
         return getArrivalFraction(step, expectedRatio);
+    }
+
+    /** Returns the share of the response outstanding at {@code step} that is expected within {@code horizonSteps}. */
+    double getImminentArrivalFraction(int step, int horizonSteps) {
+        int horizonStep = step + horizonSteps;
+        return getArrivalFraction(step, horizonStep < ratios.length ? ratios[horizonStep] : expectedRatio);
     }
 
     /** Returns the share of the response outstanding at {@code step} that may still arrive. */

@@ -21,6 +21,9 @@ final class SettlingModel {
 
     private static final double RELEASE_MEMORY_HOURS = 0.5;
 
+    /** Additions offset the releases that take effect within this many of their own mean delays. Later ones can wait. */
+    private static final double RELEASE_HORIZON_DELAYS = 1.7;
+
     /**
      * @param residualWatts the shed of released devices, which ends without a further command, however late
      * @param delaySeconds the mean time from an addition to the report of its effect
@@ -37,7 +40,7 @@ final class SettlingModel {
     private final double roundHours;
 
     private final StratumResponse[] responses;
-    private final List<TypeSettling> states = new ArrayList<>();
+    private final List<TypeSettling.Builder> states = new ArrayList<>();
     private Pending additions = Pending.NONE;
     private Pending releases = Pending.NONE;
     private double residualWatts;
@@ -65,9 +68,7 @@ final class SettlingModel {
                 / settings.previewInterval().toMillis();
         responses = new StratumResponse[samples.size()];
         for (DeviceType type : DeviceType.ALL) {
-            int[] stratumIndexes = IntStream.range(0, samples.size())
-                    .filter(i -> strata.getDeviceType(i) == type)
-                    .toArray();
+            int[] stratumIndexes = findStrata(type);
             if (stratumIndexes.length > 0) {
                 TypeSettling.Builder state = previous.getSettlingList().stream()
                         .filter(stored -> stored.getDeviceType().equals(type.name()))
@@ -77,9 +78,13 @@ final class SettlingModel {
                                 .setDeviceType(type.name())
                                 .setPriorRatio(getPriorRatio.applyAsDouble(type)));
                 state.setAdditions(predictAdditions(stratumIndexes, state.getAdditions(), state.getPriorRatio()));
-                state.setReleases(predictReleases(stratumIndexes, state.getReleases()));
-                states.add(state.build());
+                states.add(state);
             }
+        }
+        // The horizon for releases depends on the additions of every type.
+        for (TypeSettling.Builder state : states) {
+            state.setReleases(
+                    predictReleases(findStrata(DeviceType.valueOf(state.getDeviceType())), state.getReleases()));
         }
     }
 
@@ -90,11 +95,21 @@ final class SettlingModel {
 
     /** Returns the curves for the next round. */
     List<TypeSettling> getStates() {
-        return states;
+        return states.stream().map(TypeSettling.Builder::build).toList();
     }
 
     Forecast getForecast() {
-        return new Forecast(additions, releases, residualWatts, delayWattSeconds / Math.max(1, curtailedWatts));
+        return new Forecast(additions, releases, residualWatts, getDelaySeconds());
+    }
+
+    private double getDelaySeconds() {
+        return delayWattSeconds / Math.max(1, curtailedWatts);
+    }
+
+    private int[] findStrata(DeviceType type) {
+        return IntStream.range(0, samples.size())
+                .filter(i -> strata.getDeviceType(i) == type)
+                .toArray();
     }
 
     private SettlingSamples predictAdditions(int[] stratumIndexes, SettlingSamples previous, double priorRatio) {
@@ -107,8 +122,8 @@ final class SettlingModel {
             }
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / ADDITION_MEMORY_HOURS));
-        var curve = new SettlingCurve(updated, priorRatio, responseTimeoutMillis);
-        additions = additions.addPending(cohorts.predictPending(curve));
+        var curve = SettlingCurve.fromAdditions(updated, priorRatio, responseTimeoutMillis);
+        additions = additions.addPending(cohorts.predictPending(curve, SettlingCurve.STEP_COUNT));
         for (int i : stratumIndexes) {
             responses[i] = StratumResponse.createResponse(
                     design.getStrata(i),
@@ -138,8 +153,9 @@ final class SettlingModel {
             }
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / RELEASE_MEMORY_HOURS));
-        var curve = new SettlingCurve(updated, 1, responseTimeoutMillis);
-        releases = releases.addPending(cohorts.predictPending(curve));
+        var curve = SettlingCurve.fromReleases(updated, responseTimeoutMillis);
+        int horizonSteps = 1 + (int) (RELEASE_HORIZON_DELAYS * getDelaySeconds() * 1000 / SettlingCurve.STEP_MILLIS);
+        releases = releases.addPending(cohorts.predictPending(curve, horizonSteps));
         residualWatts += Math.max(0, releasedShedWatts);
         for (int i : stratumIndexes) {
             double controllableWatts = getControllableWatts(i);

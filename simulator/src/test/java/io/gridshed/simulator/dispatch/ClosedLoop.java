@@ -102,6 +102,13 @@ final class ClosedLoop {
                                         getMeasurement(region.getEvent(eventId)).getCapacityWatts())));
     }
 
+    void amendCommandLimit(String eventId, int limitPercent) {
+        deliverSpec(
+                specs.get(eventId).toBuilder().setCommandLimitPercent(limitPercent),
+                Maps.transformValues(
+                        regions, region -> region.getEvent(eventId).getSpec().getTargetWatts()));
+    }
+
     void cancelEvent(String eventId, int rampSeconds) {
         deliverSpec(
                 specs.get(eventId).toBuilder().setIsCancelled(true).setCancelRampMillis(rampSeconds * 1000L),

@@ -3,7 +3,6 @@ package io.gridshed.simulator.dispatch;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.region.RegionEvent;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -24,10 +23,18 @@ record FieldHold(ClosedLoop loop, int deviceCount) {
 
     record Phase(int startSeconds, double wattsPerDevice) {}
 
-    /** @param changesLeaders whether every region's leader is replaced, without its reports, while each change settles */
-    static FieldHold runTimeline(
-            LoopFleet fleet, Map<String, Double> regions, int deviceCount, long seed, boolean changesLeaders) {
-        var loop = new ClosedLoop(fleet, regions, deviceCount, seed);
+    enum Option {
+        /** Every region's leader is replaced, without its reports, while each change settles. */
+        FAILOVER,
+        /** Meters are qualified on a day of history. */
+        HISTORY
+    }
+
+    static FieldHold runTimeline(LoopFleet fleet, int deviceCount, long seed, Set<Option> options) {
+        var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed);
+        if (options.contains(Option.HISTORY)) {
+            loop.regions.values().parallelStream().forEach(LoopRegion::qualifyMeters);
+        }
         for (Phase phase : PHASES) {
             loop.runUntil(phase.startSeconds());
             double targetWatts = phase.wattsPerDevice() * deviceCount;
@@ -36,7 +43,7 @@ record FieldHold(ClosedLoop loop, int deviceCount) {
             } else {
                 loop.amendTarget(EVENT_ID, targetWatts);
             }
-            if (changesLeaders) {
+            if (options.contains(Option.FAILOVER)) {
                 loop.runUntil(phase.startSeconds() + LEADER_CHANGE_SECONDS);
                 loop.regions.values().forEach(region -> region.replaceLeader(true));
             }

@@ -8,6 +8,7 @@ import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.readings.MeterSurveyor;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.RegionStateMachine;
@@ -60,6 +61,7 @@ final class LoopRegion {
     private final int firstDeviceNumber;
     private final RoaringBitmap commandedDevices = new RoaringBitmap();
     private final BitSet zeroMeterDevices = new BitSet();
+    private final BitSet disqualifiedDevices = new BitSet();
     private final LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
     private final Map<Long, RoaringBitmap> overridingDevicesBySecond = new HashMap<>();
     private DeviceObservations observations = new DeviceObservations();
@@ -112,9 +114,18 @@ final class LoopRegion {
         return state.findEvent(eventId).orElseThrow();
     }
 
+    /** Excludes the meters that a day of history shows to be faulty. Call at the origin. */
+    void qualifyMeters() {
+        var history = new LoopHistory(devices, zeroMeterDevices);
+        disqualifiedDevices.or(MeterSurveyor.surveyMeters(state.getRegistry(), history, 1, nowMillis, () -> {})
+                .copyDisqualifiedDevices());
+        observations.setDisqualifiedDevices(disqualifiedDevices);
+    }
+
     /** Discards the planner's caches, as a change of leader does, and after a restart the observations too. */
     void replaceLeader(boolean isRestarted) {
         observations = isRestarted ? new DeviceObservations() : observations;
+        observations.setDisqualifiedDevices(disqualifiedDevices);
         planner = new RoundPlanner(state, observations, settings);
     }
 

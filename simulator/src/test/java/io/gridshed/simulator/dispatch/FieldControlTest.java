@@ -1,0 +1,261 @@
+package io.gridshed.simulator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.DoubleSummaryStatistics;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Judges the controller by the true shed of appliances that respond late and meter badly. Every run is deterministic.
+ * With {@code -Dgridshed.deviceCount=N} it runs a larger fleet, and prints the ranges that it checks.
+ */
+class FieldControlTest {
+    private static final String DEVICE_COUNT_PROPERTY = "gridshed.deviceCount";
+    private static final int DEVICE_COUNT = Integer.getInteger(DEVICE_COUNT_PROPERTY, 20_000);
+    private static final double TARGET_WATTS = 200.0 * DEVICE_COUNT;
+
+    /** Two standard errors of the control-group estimate, relative to the target. No controller removes this error. */
+    private static final double NOISE_RATIO = 6 / Math.sqrt(DEVICE_COUNT);
+
+    private String testName = "";
+
+    @BeforeEach
+    void saveTestName(TestInfo test) {
+        testName = test.getTestMethod().orElseThrow().getName();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"field, 300", "faulty, 300", "bimodal, 300", "slow, 600", "unresponsive, 600"})
+    void reachesTargetWithoutOvershoot(String variant, int settlingSeconds) {
+        ClosedLoop loop = startEvent(variant);
+        loop.runUntil(961);
+
+        assertShedRatios(loop, 60, 960, 0, 1.05);
+        assertShedRatios(loop, 60 + settlingSeconds, 960, 0.95, 1.05);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.9, 0.5})
+    void releasesInProportionWhenTargetFallsInFirstMinute(double ratio) {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(110);
+        int assignedCount = getEvent(loop).assignedDevices().getCardinality();
+        loop.amendTarget("E1", ratio * TARGET_WATTS);
+        loop.runUntil(410);
+        double releasedFraction = 1 - (double) getEvent(loop).assignedDevices().getCardinality() / assignedCount;
+        printFigure("released_fraction=%.3f".formatted(releasedFraction));
+        loop.runUntil(1311);
+
+        assertShedRatios(loop, 360, 1310, 0.9 * ratio, 1.05);
+        assertThat(releasedFraction).isCloseTo(1 - ratio, withinPercentage(50));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.9, 1260", "0.6, 2460", "0.2, 2460"})
+    void staysAboveNineTenthsOfLoweredTarget(double ratio, int amendSeconds) {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(amendSeconds);
+        int assignedCount = getEvent(loop).assignedDevices().getCardinality();
+        loop.amendTarget("E1", ratio * TARGET_WATTS);
+        loop.runUntil(amendSeconds + 300);
+        printFigure("released_fraction=%.3f"
+                .formatted(1 - (double) getEvent(loop).assignedDevices().getCardinality() / assignedCount));
+        loop.runUntil(amendSeconds + 901);
+
+        assertShedRatios(loop, amendSeconds, amendSeconds + 900, 0.9 * ratio, 1.05);
+        assertShedRatios(loop, amendSeconds + 300, amendSeconds + 900, 0.9 * ratio, ratio + 0.05);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void deliversTargetAtScheduledStart(int rampSeconds) {
+        ClosedLoop loop = createLoop("field");
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 900, 3600).setRampInMillis(rampSeconds * 1000L));
+        loop.runUntil(1201);
+
+        assertThat(loop.getSample(890 - Math.max(rampSeconds, 210)).truth().shedWattHours())
+                .isZero();
+        assertShedRatios(loop, 900, 1200, 0.95, 1.05);
+    }
+
+    @Test
+    void leadsScheduledStartByDelayThatEarlierEventMeasured() {
+        ClosedLoop loop = createLoop("slow");
+        loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
+        loop.runUntil(1100);
+        loop.startNextDay(1);
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 900, 3600));
+        loop.runUntil(1021);
+
+        assertShedRatios(loop, 900, 1020, 0.95, 1.05);
+        assertThat(getEvent(loop).controllerState().getLeadMillis()).isBetween(300_000L, 600_000L);
+    }
+
+    @Test
+    void holdsTargetWhileDevicesReachDurationLimit() {
+        ClosedLoop loop = createLoop("field");
+        loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(1_800_000));
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
+        loop.runUntil(2701);
+
+        assertShedRatios(loop, 360, 2700, 0.95, 1.05);
+        assertThat(loop.streamDevices()).allMatch(device -> device.curtailedMillis <= 1_800_000);
+    }
+
+    @Test
+    void holdsSumOfOverlappingEvents() {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(120);
+        loop.submitEvent(loop.createSpec("E2", TARGET_WATTS, 120, 3600).setPriority(90));
+        loop.runUntil(1021);
+
+        assertShedRatios(loop, 420, 1020, 1.9, 2.1);
+    }
+
+    @Test
+    void stopsAtCommandLimitUntilOperatorRaisesIt() {
+        ClosedLoop loop = startEvent("inert");
+        loop.runUntil(900);
+        int limitedCount = getEvent(loop).assignedDevices().getCardinality();
+        RoundMeasurement limited = ClosedLoop.getMeasurement(getEvent(loop));
+
+        assertThat(limited.getAlarmsList())
+                .containsExactly(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT, DispatchAlarm.DISPATCH_ALARM_OFF_TARGET);
+        assertThat(limited.getCommandedWatts()).isCloseTo(2 * TARGET_WATTS, withinPercentage(5));
+        assertThat(limited.getShortfallWatts()).isCloseTo(TARGET_WATTS, withinPercentage(10));
+        assertThat(limitedCount)
+                .isCloseTo(2 * getEvent(loop).rounds().getFirst().assignedCount(), withinPercentage(20));
+
+        loop.amendCommandLimit("E1", 300);
+        loop.runUntil(930);
+        assertThat(getEvent(loop).assignedDevices().getCardinality())
+                .isCloseTo(limitedCount * 3 / 2, withinPercentage(10));
+    }
+
+    @Test
+    void holdsTargetOnceHistoryRevealsMetersThatReportZero() {
+        var loop = new ClosedLoop(FieldFleet.createVariant("half-zero", 1), ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
+        loop.regions.get("north").qualifyMeters();
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
+        loop.runUntil(661);
+
+        assertShedRatios(loop, 360, 660, 0.95, 1.05);
+    }
+
+    @Test
+    void selectsNoThermostatWhenAllReportZero() {
+        ClosedLoop loop = startEvent("all-zero");
+        loop.runUntil(661);
+
+        assertShedRatios(loop, 60, 660, 0, 1.05);
+        assertThat(ClosedLoop.getMeasurement(getEvent(loop)).getAlarmsList())
+                .contains(DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD);
+    }
+
+    @Test
+    void plansSameRoundAfterChangeOfLeaderWhileCommandsSettle() {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(100);
+        LoopRegion region = loop.regions.get("north");
+        RoundEntry expected = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1);
+        region.replaceLeader(false);
+
+        assertThat(expected.getMeasurement().getSettlingWatts()).isGreaterThan(0.3 * TARGET_WATTS);
+        assertThat(region.planner.planRound(getEvent(loop), loop.getNowMillis(), 2))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {80, 1200})
+    void takesOverEventFromRoundOfFirstRelease(int upgradeSeconds) {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(upgradeSeconds);
+        LoopRegion region = loop.regions.get("north");
+        RoundEntry.Builder round = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1).toBuilder();
+        // Release 0.1.0 logged no curves, and predicted no settling.
+        round.getControllerStateBuilder()
+                .clearSettling()
+                .clearLeadMillis()
+                .clearAdjustmentWatts()
+                .setPredictedWatts(round.getMeasurement().getShedWatts());
+        region.applyRound(round.build());
+        region.replaceLeader(true);
+        loop.runUntil(upgradeSeconds + 601);
+
+        assertShedRatios(loop, 60, upgradeSeconds + 600, 0, 1.05);
+        assertShedRatios(loop, 360, upgradeSeconds + 600, 0.95, 1.05);
+    }
+
+    @Test
+    void movesNoShareBetweenRegionsWhileShedSettles() {
+        var loop = new ClosedLoop(
+                FieldFleet.createVariant("slow", 1), Map.of("north", 0.5, "south", 0.5), DEVICE_COUNT, 1);
+        loop.runUntil(60);
+        EventSpec.Builder spec = loop.createSpec("E1", 1, 60, 3600);
+        double capacityWatts = loop.quoteCapacity(spec.build()).values().stream()
+                .mapToDouble(quote -> quote.getCapacityWatts())
+                .sum();
+        loop.regions.get("north").isDeliveryStalled = true;
+        loop.submitEvent(spec.setTargetWatts(Math.round(0.85 * capacityWatts)));
+        loop.runUntil(150);
+        loop.regions.get("north").isDeliveryStalled = false;
+        loop.runUntil(360);
+
+        assertThat(getEvent(loop).getSpec().getRevision()).isOne();
+        assertThat(getEvent(loop).rounds())
+                .allMatch(round -> round.measurement().getShortfallWatts() == 0);
+    }
+
+    private static ClosedLoop createLoop(String variant) {
+        var loop = new ClosedLoop(FieldFleet.createVariant(variant, 1), ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
+        loop.runUntil(60);
+        return loop;
+    }
+
+    /** Returns a loop whose event began at 60 s. */
+    private static ClosedLoop startEvent(String variant) {
+        ClosedLoop loop = createLoop(variant);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
+        return loop;
+    }
+
+    private static RegionEvent getEvent(ClosedLoop loop) {
+        return loop.regions.get("north").getEvent("E1");
+    }
+
+    /** Checks every sample of the true shed between two times, relative to {@link #TARGET_WATTS}. */
+    private void assertShedRatios(
+            ClosedLoop loop, int fromSeconds, int toSeconds, double minimumRatio, double maximumRatio) {
+        DoubleSummaryStatistics ratios = IntStream.iterate(
+                        fromSeconds, seconds -> seconds <= toSeconds, seconds -> seconds + ClosedLoop.SAMPLE_SECONDS)
+                .mapToDouble(seconds -> loop.getSample(seconds).truth().shedWatts() / TARGET_WATTS)
+                .summaryStatistics();
+        String range = "from_s=%d to_s=%d minimum=%.3f maximum=%.3f"
+                .formatted(fromSeconds, toSeconds, ratios.getMin(), ratios.getMax());
+        printFigure(range);
+        assertThat(ratios.getMin()).as(range).isGreaterThanOrEqualTo(minimumRatio - NOISE_RATIO);
+        assertThat(ratios.getMax()).as(range).isLessThanOrEqualTo(maximumRatio + NOISE_RATIO);
+    }
+
+    private void printFigure(String figure) {
+        if (System.getProperty(DEVICE_COUNT_PROPERTY) != null) {
+            System.out.println(testName + " " + figure);
+        }
+    }
+}

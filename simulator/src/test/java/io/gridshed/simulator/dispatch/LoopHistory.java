@@ -1,0 +1,37 @@
+package io.gridshed.simulator.dispatch;
+
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingSource;
+import java.util.BitSet;
+import java.util.List;
+
+/** The readings that a closed loop's devices uploaded before its origin. */
+record LoopHistory(List<LoopDevice> devices, BitSet zeroMeterDevices) implements ReadingSource {
+    private static final int INTERVAL_SECONDS = 300;
+
+    @Override
+    public int getIntervalSeconds() {
+        return INTERVAL_SECONDS;
+    }
+
+    @Override
+    public ReadingBlock readBlock(ReadingQuery query) {
+        var block = new ReadingBlock(query, INTERVAL_SECONDS);
+        for (int deviceIndex = query.firstDeviceIndex(); deviceIndex < query.endDeviceIndex(); deviceIndex++) {
+            var wattHours = new int[block.getIntervalCount()];
+            if (!zeroMeterDevices.get(deviceIndex)) {
+                devices.get(deviceIndex)
+                        .appliance
+                        .fillHistory(query.startMillis(), INTERVAL_SECONDS, wattHours, wattHours.length);
+            }
+            block.addReadings(deviceIndex, 0, wattHours, 0, wattHours.length, 0);
+        }
+        return block;
+    }
+
+    @Override
+    public long getLastChangeIndex(long startMillis, long endMillis) {
+        return 1;
+    }
+}
