@@ -23,7 +23,8 @@ their turn came, and releasing in the same order is first in, first out.
 
 Overlapping events were meant to share one key. With different scopes they have different strata, so one event's
 boundary cuts unevenly through the other's. Independent keys avoid this: what one event takes is a random sample of the
-other's stratum. The holdout is still shared, since it is whatever no event took.
+other's stratum. The holdout is still shared, since it is whatever no event took. The minimum holdout was not, which
+[stranded capacity](stranded-capacity.md).
 
 One trap: the season's event count includes a running event. A second event would have put exactly the first one's
 devices in its "recently used" stratum, with no uncurtailed member to compare against. The survey subtracts it.

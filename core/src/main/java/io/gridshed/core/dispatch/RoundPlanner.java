@@ -26,9 +26,6 @@ public final class RoundPlanner {
     private final DispatchSettings settings;
     private final DeviceSelector selector;
 
-    /** The devices that an event could use, and those of them that are reporting. */
-    public record SurveyCounts(int eligibleCount, int reportingCount) {}
-
     public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
 
         this.state = state;
@@ -53,10 +50,11 @@ public final class RoundPlanner {
 
     /**
      * Surveys the whole region ahead of a request, so that its quote and first round need no scan.
+     *
+     * @return the number of eligible devices, reporting or not
      */
-    public SurveyCounts refreshSurvey(long nowMillis) {
-        CandidateScan scan = selector.refreshSurvey(getReports(nowMillis)).scan();
-        return new SurveyCounts(scan.eligibleCount(), scan.candidates().getCardinality());
+    public int refreshSurvey(long nowMillis) {
+        return selector.refreshSurvey(getReports(nowMillis)).scan().eligibleCount();
     }
 
     /**

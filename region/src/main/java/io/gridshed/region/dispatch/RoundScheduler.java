@@ -209,9 +209,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         while (!control.isClockValid()) {
             runtime.getWaiter().sleepFor(POLL_INTERVAL);
         }
-        int deviceCount = Math.min(
-                MAX_WARM_UP_DEVICE_COUNT,
-                planner.refreshSurvey(control.getRegionTimeMillis()).eligibleCount());
+        int deviceCount = Math.min(MAX_WARM_UP_DEVICE_COUNT, planner.refreshSurvey(control.getRegionTimeMillis()));
         if (deviceCount > 2 * warmedDeviceCount && runtime.shouldWarmUp()) {
             warmedDeviceCount = deviceCount;
             DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());
