@@ -111,7 +111,6 @@ public final class RoundPlanner {
     private RoundInputs measureInputs(RegionEvent event, DeviceReports reports) {
         DeviceSelector.Selection selection = selector.prepareLaterSelection(event, reports);
         EventIndex index = selection.index();
-        EventDesign design = index.getDesign();
         var sampler = new EventSampler(event, index, reports, settings);
         List<StratumSample> samples =
                 sampler.sampleStrata(selection.availability().usedByOthers());
