@@ -3,6 +3,8 @@ package io.gridshed.api.task;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.rpc.SiteClient;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
@@ -16,6 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,10 @@ public final class TaskRunner implements AutoCloseable {
     private final TaskThreads threads;
     private final MeterRegistry metrics;
     private final ExecutorService executor;
+
+    /** Each task holds the read lock. */
+    private final ReadWriteLock runningLock = new ReentrantReadWriteLock();
+
     private final Map<String, RateLimiter> logLimiters = new ConcurrentHashMap<>();
 
     /** One run of a task. It may block, and is interrupted when the runner closes. */
@@ -77,7 +85,12 @@ public final class TaskRunner implements AutoCloseable {
         try {
             executor.execute(() -> {
                 Thread.currentThread().setName(name);
-                runGuarded(name, task);
+                runningLock.readLock().lock();
+                try {
+                    runGuarded(name, task);
+                } finally {
+                    runningLock.readLock().unlock();
+                }
             });
         } catch (RejectedExecutionException _) {
             LOG.debug("task={} was not started, because its runner is closed", name);
@@ -104,8 +117,11 @@ public final class TaskRunner implements AutoCloseable {
     public static boolean isTransient(Throwable failure) {
         return SiteClient.isRetryable(Status.fromThrowable(failure))
                 || Throwables.getCausalChain(failure).stream()
-                        .anyMatch(cause ->
-                                cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException);
+                        .anyMatch(cause -> cause instanceof LogUnavailableException
+                                || cause instanceof OutcomeUnknownException
+                                || (cause instanceof ProblemException e
+                                        && (e.getProblem().hasType(ProblemType.UNAVAILABLE)
+                                                || e.getProblem().hasType(ProblemType.OUTCOME_UNKNOWN))));
     }
 
     /** Interrupts the tasks, and returns without waiting for them. */
@@ -117,7 +133,8 @@ public final class TaskRunner implements AutoCloseable {
     /** Interrupts the tasks, and waits until they have ended. */
     public void closeAndWait() {
         close();
-        executor.close();
+        runningLock.writeLock().lock();
+        runningLock.writeLock().unlock();
     }
 
     private void recordFailure(String name, Exception failure) {

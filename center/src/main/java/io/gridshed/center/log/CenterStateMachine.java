@@ -101,7 +101,7 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */
-    <T> T readState(Function<CenterState, T> reader) {
+    public <T> T readState(Function<CenterState, T> reader) {
         lock.lock();
         try {
             return reader.apply(state);

@@ -1,7 +1,5 @@
 package io.gridshed.center.reconciliation;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.gridshed.api.node.Futures;
 import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
@@ -13,6 +11,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.replication.OutcomeUnknownException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -125,10 +124,9 @@ final class OutboxDeliverer {
             return;
         }
         // A rebuilt cell must get the outbox from its head, because it would ignore the lower sequences later.
-        checkState(
-                inFlight.isEmpty() || inFlight.getFirst().batch().fence().equals(batch.fence()),
-                "region=%s was rebuilt during a delivery",
-                link.getRegion());
+        if (!inFlight.isEmpty() && !inFlight.getFirst().batch().fence().equals(batch.fence())) {
+            throw new OutcomeUnknownException("region=" + link.getRegion() + " was rebuilt during a delivery");
+        }
         // Enrollments are built outside the lock, which the entries of an import need.
         RegistryChange message = batch.hasOnlyEnrollments()
                 ? replica.readState(CenterState::getMessages).createMessage(batch.items(), batch.fence())

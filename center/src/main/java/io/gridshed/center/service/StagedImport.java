@@ -41,8 +41,8 @@ final class StagedImport implements Closeable {
     private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
 
     /** Serializes and writes one batch while the caller checks the rows of the next. */
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(
-            Thread.ofVirtual().name("import-writer").factory());
+    private final ExecutorService writer = Executors.newFixedThreadPool(
+            1, Thread.ofVirtual().name("import-writer").factory());
 
     private final Deque<Future<Integer>> writes = new ArrayDeque<>();
     private long rowCount;

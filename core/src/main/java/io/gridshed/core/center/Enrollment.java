@@ -266,6 +266,7 @@ final class Enrollment {
             int index = recoverDevice(record.getDevice(), source);
             getDepartedDevices(source).add(index);
             reduced.add(record.toBuilder()
+                    .setSourceRegion(source.equals(destination) ? "" : source)
                     .clearRestrictions()
                     .setDevice(DeviceRecord.newBuilder()
                             .setDeviceId(record.getDevice().getDeviceId()))

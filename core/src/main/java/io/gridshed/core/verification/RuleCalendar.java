@@ -89,6 +89,13 @@ final class RuleCalendar {
     /** Returns the offsets with the same local clock time {@code daysAgo} days earlier; MIN_VALUE if there is none. */
     private int[] shiftOffsets(int daysAgo) {
         ZoneId zone = parameters.timeZone();
+        long shiftSeconds = Duration.ofDays(daysAgo).toSeconds();
+        if (zone.getRules().isFixedOffset() && shiftSeconds % parameters.intervalSeconds() == 0) {
+            int shiftCount = (int) (shiftSeconds / parameters.intervalSeconds());
+            int[] shiftedOffsets = new int[positionCount];
+            Arrays.setAll(shiftedOffsets, position -> eventDayOffsets[position] - shiftCount);
+            return shiftedOffsets;
+        }
         return Arrays.stream(eventDayOffsets)
                 .map(offset -> {
                     LocalDateTime localTime = LocalDateTime.ofInstant(parameters.computeIntervalStart(offset), zone)
@@ -103,9 +110,12 @@ final class RuleCalendar {
     }
 
     private ReferenceDay addDay(int daysAgo, int[] offsets, List<ReferenceDay> allDays) {
-        IntSummaryStatistics extent = Arrays.stream(offsets)
-                .filter(offset -> offset != Integer.MIN_VALUE)
-                .summaryStatistics();
+        var extent = new IntSummaryStatistics();
+        for (int offset : offsets) {
+            if (offset != Integer.MIN_VALUE) {
+                extent.accept(offset);
+            }
+        }
         LocalDate date = eventDate.minusDays(daysAgo);
         int dayStart = parameters.computeIntervalOffset(getMidnight(date));
         int dayEnd = parameters.computeIntervalOffset(getMidnight(date.plusDays(1)));
@@ -114,13 +124,14 @@ final class RuleCalendar {
             extent.accept(dayEnd - 1);
         }
         int start = extent.getMin();
+        int[] relativeOffsets = new int[offsets.length];
+        Arrays.setAll(
+                relativeOffsets, position -> offsets[position] == Integer.MIN_VALUE ? -1 : offsets[position] - start);
         ReferenceDay day = new ReferenceDay(
                 allDays.size(),
                 daysAgo,
                 new IntervalRange(start, extent.getMax() + 1),
-                Arrays.stream(offsets)
-                        .map(offset -> offset == Integer.MIN_VALUE ? -1 : offset - start)
-                        .toArray(),
+                relativeOffsets,
                 new IntervalRange(dayStart - start, dayEnd - start));
         allDays.add(day);
         return day;

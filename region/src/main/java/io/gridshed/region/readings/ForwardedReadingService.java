@@ -50,11 +50,12 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             if (sink.findRejection(chunk) == UploadRejection.EXPIRED) {
                 continue;
             }
-            // A rebuilt cell to which the device has returned knows only that later adoption, and would send the chunk
-            // back.
             if (deviceIndex == DeviceIdTable.NOT_FOUND
-                    || registry.getNextAdoptionMillis(deviceIndex, chunk.getLastIntervalStartMillis())
-                            > forwarded.getAdoptionMillis()) {
+                    || wouldCirculate(
+                            deviceIndex,
+                            chunk.getLastIntervalStartMillis(),
+                            forwarded.getAdoptionMillis(),
+                            request.getSenderRegion())) {
                 reply.addUnknownChunkIndexes(chunkIndex);
             } else if (sink.hasCapacityFor(deviceIndex, chunk)) {
                 batch.addChunk(deviceIndex, chunk);
@@ -67,5 +68,18 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
         }
         return reply.build();
+    }
+
+    /**
+     * Returns whether passing a reading on would lead to no earlier owner. A rebuilt cell knows only its later adoptions,
+     * which may be from the sender or, after a removal, from the region itself.
+     */
+    private boolean wouldCirculate(int deviceIndex, long timeMillis, long senderAdoptionMillis, String senderRegion) {
+        DeviceRegistry registry = control.getState().getRegistry();
+        long adoptionMillis = registry.getNextAdoptionMillis(deviceIndex, timeMillis);
+        return adoptionMillis > senderAdoptionMillis
+                || (adoptionMillis != 0
+                        && adoptionMillis == senderAdoptionMillis
+                        && registry.getFormerRegion(deviceIndex, timeMillis).equals(senderRegion));
     }
 }

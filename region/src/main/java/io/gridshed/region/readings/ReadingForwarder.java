@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class ReadingForwarder {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingForwarder.class);
 
+    private final String region;
     private final String destinationRegion;
     private final Function<ForwardedReadings, ForwardingReply> destination;
     private final ControlPlane control;
@@ -37,12 +38,14 @@ public final class ReadingForwarder {
 
     /** @param destination makes a blocking call to the region, and throws if it fails */
     public ReadingForwarder(
+            String region,
             String destinationRegion,
             Function<ForwardedReadings, ForwardingReply> destination,
             ControlPlane control,
             ReplicatedLog log,
             ReadingOutbox outbox,
             ReadingSink localSink) {
+        this.region = region;
         this.destinationRegion = destinationRegion;
         this.destination = destination;
         this.control = control;
@@ -77,7 +80,7 @@ public final class ReadingForwarder {
         // Another node's gateway may have used a device index that this node's registry lacks so far.
         control.startReadBarrier().join();
         DeviceRegistry registry = control.getState().getRegistry();
-        var request = ForwardedReadings.newBuilder();
+        var request = ForwardedReadings.newBuilder().setSenderRegion(region);
         for (OutboxBatch batch : batches) {
             ReadingBatch.forEachChunk(
                     ByteBuffer.wrap(batch.getPackedChunks().toByteArray()),

@@ -112,6 +112,7 @@ public final class RegionReadings implements AutoCloseable {
 
     private void startForwarder(NodeContext context, RegionConfig region) {
         var forwarder = new ReadingForwarder(
+                context.node().site(),
                 region.name(),
                 request -> context.channels()
                         .getSiteClient(region.name())

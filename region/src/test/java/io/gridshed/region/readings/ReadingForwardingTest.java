@@ -37,6 +37,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,6 +144,21 @@ class ReadingForwardingTest {
     }
 
     @Test
+    void endsForwardingAtRebuiltOwnerThatEnrollsRemovedDeviceAgain() throws IOException {
+        var rebuilt = new Cell("north");
+        moveDevice(north, rebuilt, toMillis(3));
+        rebuilt.uploadChunk(ALL_READINGS);
+        var callCount = new AtomicInteger();
+
+        rebuilt.deliverOutbox(rebuilt.name, request -> {
+            assertThat(callCount.incrementAndGet()).isEqualTo(1);
+            return rebuilt.receiveReadings(request);
+        });
+
+        assertThat(rebuilt.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+    }
+
+    @Test
     void passesReadingsOnThroughIntermediateOwner() {
         moveDevice(north, south, toMillis(2));
         moveDevice(south, west, toMillis(4));
@@ -238,7 +254,7 @@ class ReadingForwardingTest {
         }
 
         void deliverOutbox(String region, Function<ForwardedReadings, ForwardingReply> call) {
-            new ReadingForwarder(region, call, this, log, readings.getOutbox(), localSink).deliverOutbox();
+            new ReadingForwarder(name, region, call, this, log, readings.getOutbox(), localSink).deliverOutbox();
         }
 
         ForwardingReply receiveReadings(ForwardedReadings request) {

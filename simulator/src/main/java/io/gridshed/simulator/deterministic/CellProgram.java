@@ -1,51 +1,45 @@
 package io.gridshed.simulator.deterministic;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Closer;
 import io.gridshed.api.gateway.proto.Digest;
-import io.gridshed.api.region.proto.ClockReading;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.region.control.ControlLog;
-import io.gridshed.region.control.ControlStateMachine;
-import io.gridshed.region.control.LocalOperations;
-import io.gridshed.region.control.RegionClock;
-import io.gridshed.region.control.RegionControlRpcService;
-import io.gridshed.region.control.SiteComparison;
-import io.gridshed.region.control.StatusReader;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.region.RegionAdapters;
+import io.gridshed.region.RegionNode;
+import io.gridshed.region.control.CapacityQuoter;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.gateway.digest.Digests;
 import io.gridshed.region.gateway.shard.GatewayDependencies;
+import io.gridshed.region.readings.ReadingsStateMachine;
+import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.log.LogGroup;
-import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.Host;
-import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
-import java.util.ArrayList;
+import io.grpc.BindableService;
+import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A cell node: the production control plane, gateway core and readings log, driven by simulated timers. */
-final class CellProgram implements NodeProgram {
-    private static final long MAINTENANCE_INTERVAL_MICROS = 100 * EventQueue.MILLISECOND;
-    private static final long CLOCK_SAMPLE_TIMEOUT_MICROS = 400 * EventQueue.MILLISECOND;
-    private static final long CLOCK_SAMPLE_INTERVAL_MICROS = 2 * EventQueue.SECOND;
-
-    final RegionStateMachine state = new RegionStateMachine();
-    final ControlLog control;
-    final ReadingsDriver readings;
-    final LocalOperations localOperations;
-    final RpcEndpoint endpoint;
-    final GatewayDriver gateway;
-
+/** A cell node, whose sockets and segment store are simulated. */
+final class CellProgram extends NodeProgram implements RegionAdapters {
     private final SimulationContext context;
-    private final SimulatedProcess process;
     private final SimulatedCluster cluster;
-    private final DeviceObservations observations = new DeviceObservations();
-    private final ControlStateMachine stateMachine = new ControlStateMachine(state);
-    private final ReplicatedLog log;
-    private final RegionClock clock;
-    private final CompletableFuture<Void> readiness;
+    private final HomeNetwork homeNetwork;
+    private final List<Route> routes;
+    private @Nullable GatewayDependencies dependencies;
+    private @Nullable GatewayDriver gateway;
 
     CellProgram(
             SimulationContext context,
@@ -53,105 +47,92 @@ final class CellProgram implements NodeProgram {
             LogGroup controlGroup,
             LogGroup readingsGroup,
             SimulatedCluster cluster,
-            HomeNetwork homeNetwork) {
+            HomeNetwork homeNetwork)
+            throws IOException {
+        super(process, Map.of(LogKind.CONTROL, controlGroup, LogKind.READINGS, readingsGroup));
         this.context = context;
-        this.process = process;
         this.cluster = cluster;
+        this.homeNetwork = homeNetwork;
+        routes = RegionNode.startSubsystems(cluster.createNodeContext(this), this, cluster.createCloser())
+                .routes();
+    }
+
+    ControlPlane getControl() {
+        return requireNonNull(dependencies).control();
+    }
+
+    RegionStateMachine getState() {
+        return (RegionStateMachine) getControl().getState();
+    }
+
+    ReadingsStateMachine getReadings() {
+        return (ReadingsStateMachine) getLog(LogKind.READINGS).getStateMachine();
+    }
+
+    GatewayDriver getGateway() {
+        return requireNonNull(gateway);
+    }
+
+    @Override
+    List<Route> getRoutes() {
+        return routes;
+    }
+
+    @Override
+    SimulatedLog getMainLog() {
+        return getLog(LogKind.CONTROL);
+    }
+
+    @Override
+    public ReadingsStorage openReadingsStorage(NodeContext node, ReplicatedLog controlLog) {
+        return new ReadingsStorage(
+                new MemoryReadingStore(context.observer()),
+                stateMachine -> node.startLog(LogKind.READINGS, stateMachine));
+    }
+
+    /** Each round is appended after a delay, in which it can become stale. */
+    @Override
+    public CapacityQuoter startRounds(
+            NodeContext node, RegionControl control, DeviceObservations observations, Closer closer) {
+        getMainLog()
+                .setProposalDelay(entry -> parseMessage(ControlEntry.parser(), entry, "The proposed entry")
+                                .hasRound()
+                        ? context.random().nextLong(context.parameters().maxPlanningMicros())
+                        : 0);
+        if (!context.parameters().hasRandomRounds()) {
+            return RegionAdapters.super.startRounds(node, control, observations, closer);
+        }
+        var rounds = new RandomRounds(context.parameters(), process, control);
+        process.repeatTask(rounds::startDueRound);
+        return rounds;
+    }
+
+    @Override
+    public List<BindableService> startGateway(
+            NodeContext node,
+            RegionControl control,
+            DeviceObservations observations,
+            ReadingSink readingSink,
+            Closer closer) {
         Host host = process.getHost();
-        log = controlGroup.startReplica(process, stateMachine);
-        clock = new RegionClock(host, context.parameters().cellNodeCount(), /* isVoter= */ true);
-        clock.applyComparison(new SiteComparison.Uncontradicted(true), 0);
-        control = new ControlLog(log, state, clock, observations, host);
-
-        readings = new ReadingsDriver(context.observer(), process, readingsGroup, control, cluster);
-        readiness = CompletableFuture.allOf(log.awaitReady(), readings.log.awaitReady());
-
-        gateway = new GatewayDriver(
-                process,
-                new GatewayDependencies(
-                        control,
-                        observations,
-                        readings.sink,
-                        host,
-                        host.getSite(),
-                        cluster.getNodeLists(),
-                        this::publishDigest),
-                homeNetwork);
-        var rounds = new RoundDriver(context.parameters(), process, control, observations);
-        var statusReader = new StatusReader(host.getId(), control, observations);
-        localOperations = new LocalOperations(host.getSite(), control, statusReader);
-        endpoint = new RpcEndpoint(process, new RegionControlRpcService(control, statusReader, rounds).bindService());
-
-        process.repeatTask(this::sampleClocks);
-        process.repeatTask(() -> {
-            control.runMaintenance();
-
-            gateway.runWorkers();
-            rounds.startDueRound();
-            return MAINTENANCE_INTERVAL_MICROS;
-        });
+        dependencies = new GatewayDependencies(
+                control, observations, readingSink, host, host.getSite(), cluster.getNodeLists(), this::publishDigest);
+        gateway = new GatewayDriver(process, dependencies, homeNetwork);
+        return List.of();
     }
 
     @Override
-    public SimulatedProcess getProcess() {
-        return process;
-    }
-
-    @Override
-    public CompletableFuture<Void> awaitReady() {
-        return readiness;
-    }
-
-    @Override
-    public StateMachine getStateMachine() {
-        return stateMachine;
+    public void startRpcServer(NodeContext node, List<BindableService> services, Closer closer) {
+        services.forEach(endpoint::addService);
     }
 
     private void publishDigest(Digest digest) {
-        forEachPeer(peer -> process.sendMessage(peer.process, () -> Digests.applyDigest(digest, peer.observations)));
-    }
-
-    /** Gives the region clock one sample of each peer that answers in time, and returns the delay of the next call. */
-    private long sampleClocks() {
-        if (!log.awaitReady().isDone()) {
-            return CLOCK_SAMPLE_TIMEOUT_MICROS;
-        }
-        Host host = process.getHost();
-        long startNanos = host.getMonotonicNanos();
-        List<RegionClock.Sample> samples = new ArrayList<>();
-        forEachPeer(peer -> process.sendMessage(peer.process, () -> {
-            ClockReading reading = peer.clock.readClock(peer.state.getLoggedTimeMillis());
-            peer.process.sendMessage(process, () -> {
-                long roundTripNanos = host.getMonotonicNanos() - startNanos;
-                if (roundTripNanos <= CLOCK_SAMPLE_TIMEOUT_MICROS * 1000) {
-                    samples.add(new RegionClock.Sample(reading, startNanos + roundTripNanos / 2));
-                }
-            });
-        }));
-        process.scheduleTask(CLOCK_SAMPLE_TIMEOUT_MICROS, () -> applyClockSamples(samples));
-        return control.isClockValid() ? CLOCK_SAMPLE_INTERVAL_MICROS : CLOCK_SAMPLE_TIMEOUT_MICROS;
-    }
-
-    private void applyClockSamples(List<RegionClock.Sample> samples) {
-        RegionClock.Verdict verdict = clock.applySamples(samples, state.getLoggedTimeMillis());
-        if (verdict == RegionClock.Verdict.SKEWED) {
-            var _ = log.transferLeadership();
-        }
-        if (verdict == RegionClock.Verdict.SKEWED || verdict == RegionClock.Verdict.INITIALIZED) {
-            context.observer()
-                    .writeTrace(() -> "%s has clock verdict=%s sample_count=%d error_ms=%d"
-                            .formatted(
-                                    process.getHost().getId(),
-                                    verdict,
-                                    samples.size(),
-                                    clock.getTimeMillis() - context.getNowMicros() / 1000));
-        }
-    }
-
-    private void forEachPeer(Consumer<CellProgram> action) {
         for (CellProgram peer : cluster.getCellPrograms(process.getHost().getSite())) {
             if (!peer.equals(this)) {
-                action.accept(peer);
+                process.sendMessage(
+                        peer.process,
+                        () -> Digests.applyDigest(
+                                digest, requireNonNull(peer.dependencies).observations()));
             }
         }
     }

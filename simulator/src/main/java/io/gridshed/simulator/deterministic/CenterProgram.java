@@ -1,80 +1,41 @@
 package io.gridshed.simulator.deterministic;
 
-import com.google.common.collect.Lists;
-import io.gridshed.api.task.TaskRunner;
-import io.gridshed.center.CenterSettings;
-import io.gridshed.center.log.CenterReplica;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.center.CenterNode;
+import io.gridshed.center.WallClockService;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.DeviceService;
-import io.gridshed.center.service.EventService;
-import io.gridshed.center.service.ExemptionService;
 import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.DeviceBatch;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
-import io.gridshed.simulator.deterministic.runtime.SimulatedSiteCaller;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
-/** A center node: the production state machine, reconciler and services, on simulated threads. */
-final class CenterProgram implements NodeProgram {
-    final CenterReplica replica;
-    final EventService events;
-    final ExemptionService exemptions;
-    final DeviceService devices;
+/** A center node. */
+final class CenterProgram extends NodeProgram {
+    private final List<Route> routes;
 
-    private final SimulatedProcess process;
-    private final CenterStateMachine stateMachine;
-    private final ReplicatedLog log;
-
-    CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster) {
-        this.process = process;
-        CenterSettings settings = CenterSettings.DEFAULT;
-        stateMachine = new CenterStateMachine(new ResultVersionChains(), process);
-        log = group.startReplica(process, stateMachine);
-        replica = CenterReplica.createReplica(stateMachine, log, process.getHost(), SimulatedCluster.REGIONS);
-        var links = new RegionLinks(
-                SimulatedCluster.REGIONS,
-                region -> new SimulatedSiteCaller(
-                        process, () -> Lists.transform(cluster.getCellPrograms(region), program -> program.endpoint)),
-                process.getHost(),
-                settings.quoteTimeout());
-        events = new EventService(cluster.getConfig(), settings, replica, links);
-        exemptions = new ExemptionService(settings, replica);
-        devices = new DeviceService(cluster.getConfig(), SimulatedCluster.DEVICE_SECRET, settings, replica, links);
-        Reconciler.startReconciler(
-                new TaskRunner(process, new SimpleMeterRegistry()), replica, links, settings.rebalanceInterval());
+    CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster) throws IOException {
+        super(process, Map.of(LogKind.CENTER, group));
+        endpoint.addService(new WallClockService(process.getHost()));
+        routes = CenterNode.startSubsystems(cluster.createNodeContext(this), cluster.createCloser())
+                .routes();
     }
 
-    /** Imports a device that the directory knows into its last region. Call this on a simulated thread. */
-    void enrollAgain(String deviceId) {
-        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
-        int index = directory.findDeviceIndex(deviceId);
-        replica.appendEntry(CenterEntry.newBuilder()
-                .setImportDevices(DeviceBatch.newBuilder()
-                        .setRegion(directory.getRegion(index))
-                        .addDevices(directory.getRecord(index))));
+    <T> T readState(Function<CenterState, T> reader) {
+        return ((CenterStateMachine) getMainLog().getStateMachine()).readState(reader);
     }
 
     @Override
-    public SimulatedProcess getProcess() {
-        return process;
+    List<Route> getRoutes() {
+        return routes;
     }
 
     @Override
-    public CompletableFuture<Void> awaitReady() {
-        return log.awaitReady();
-    }
-
-    @Override
-    public StateMachine getStateMachine() {
-        return stateMachine;
+    SimulatedLog getMainLog() {
+        return getLog(LogKind.CENTER);
     }
 }

@@ -1,10 +1,12 @@
 package io.gridshed.simulator.deterministic;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.proto.OutboxBatch;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.DesiredState;
@@ -27,13 +29,17 @@ record ConvergenceChecker(
 
     /** Returns one reason why the system has not converged, if there is any. */
     Optional<String> findUnfinishedWork() {
-        if (!operator.getOpenRequestIds().isEmpty()) {
-            return Optional.of("request_ids=" + operator.getOpenRequestIds() + " have no final outcome");
-        }
-        return findFirst(cluster.listServers(), this::findServerWork)
-                .or(() -> cluster.getCenter().getFirst().getProgram().replica.readState(this::findCenterWork))
+        return findOperatorWork()
+                .or(() -> findFirst(cluster.listServers(), this::findServerWork))
+                .or(() -> cluster.getCenter().getFirst().getProgram().readState(this::findCenterWork))
                 .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
                 .or(() -> findFirst(homes, this::findDeviceWork));
+    }
+
+    Optional<String> findOperatorWork() {
+        return operator.getOpenTasks().stream()
+                .reduce((_, last) -> last)
+                .map(task -> "the operator has not finished: " + task);
     }
 
     /** Reports each site whose nodes, having applied the same log, write different snapshots into {@code directory}. */
@@ -42,7 +48,11 @@ record ConvergenceChecker(
             Set<List<ByteString>> snapshots = new HashSet<>();
             for (SimulatedServer<?> server : cluster.getSite(site)) {
                 Path nodeDirectory = Files.createDirectories(directory.resolve(server.host.getId()));
-                server.getProgram().getStateMachine().captureSnapshot().writeTo(nodeDirectory);
+                server.getProgram()
+                        .getMainLog()
+                        .getStateMachine()
+                        .captureSnapshot()
+                        .writeTo(nodeDirectory);
                 List<ByteString> contents = new ArrayList<>();
                 for (Path file : MoreFiles.listFiles(nodeDirectory)) {
                     contents.add(ByteString.copyFrom(Files.readAllBytes(file)));
@@ -71,18 +81,23 @@ record ConvergenceChecker(
 
     private Optional<String> findRegionWork(String region) {
         List<CellProgram> nodes = cluster.getCellPrograms(region);
-        RegionStateMachine state = nodes.getFirst().state;
-        long nowMillis = nodes.getFirst().control.getRegionTimeMillis();
+        RegionStateMachine state = nodes.getFirst().getState();
+        long nowMillis = nodes.getFirst().getControl().getRegionTimeMillis();
         long mergedSequence = cluster.getCenter()
                 .getFirst()
                 .getProgram()
-                .replica
                 .readState(center -> center.getCells().getCell(region).getLocalActionSequence());
-        return describeUnless(nodes.stream().allMatch(node -> node.control.isClockValid()), "has an invalid clock")
+        return describeUnless(nodes.stream().allMatch(node -> node.getControl().isClockValid()), "has an invalid clock")
                 .or(() -> describeUnless(mergedSequence == state.getLastAuditSequence(), "has unmerged local actions"))
                 .or(() -> describeUnless(
-                        nodes.getFirst().readings.stateMachine.getOutbox().getSizeBytes() == 0,
-                        "has readings to forward"))
+                        nodes.getFirst().getReadings().getOutbox().getSizeBytes() == 0,
+                        "has readings to forward to regions="
+                                + Lists.transform(
+                                        nodes.getFirst()
+                                                .getReadings()
+                                                .getOutbox()
+                                                .listBatches(),
+                                        OutboxBatch::getDestinationRegion)))
                 .or(() -> describeUnless(!state.isWorkDue(nowMillis), "has not committed a renewal or an event's end"))
                 .or(() -> describeUnless(
                         state.getEvents().stream()
@@ -95,7 +110,7 @@ record ConvergenceChecker(
 
     private Optional<String> findDeviceWork(SimulatedHome home) {
         List<RegionStateMachine> owners = SimulatedCluster.REGIONS.stream()
-                .map(region -> cluster.getCellPrograms(region).getFirst().state)
+                .map(region -> cluster.getCellPrograms(region).getFirst().getState())
                 .filter(state -> isOwner(state.getRegistry(), home.deviceId))
                 .toList();
         return describeUnless(owners.size() == 1, "has owner_count=" + owners.size())

@@ -10,8 +10,11 @@ import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
@@ -37,26 +40,24 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         }
     }
 
-    void recordRounds() {
-        for (String region : SimulatedCluster.REGIONS) {
-            RegionStateMachine state = cluster.getCellPrograms(region).getFirst().state;
-            for (RegionEvent event : state.getEvents()) {
-                for (EventRound round : event.rounds()) {
-                    AssignmentChange change = round.change();
-                    context.history()
-                            .appendRecord(
-                                    HistoryFile.ROUNDS,
-                                    new RoundRecord(
-                                            event.getEventId(),
-                                            region,
-                                            round.roundNumber(),
-                                            round.eventRevision(),
-                                            change.epoch(),
-                                            change.logIndex(),
-                                            change.timeMillis() * 1000,
-                                            listDeviceIds(state, change.addedDevices()),
-                                            listDeviceIds(state, change.releasedDevices())));
-                }
+    void recordRounds(String region) {
+        RegionStateMachine state = cluster.getCellState(region);
+        for (RegionEvent event : state.getEvents()) {
+            for (EventRound round : event.rounds()) {
+                AssignmentChange change = round.change();
+                context.history()
+                        .appendRecord(
+                                HistoryFile.ROUNDS,
+                                new RoundRecord(
+                                        event.getEventId(),
+                                        region,
+                                        round.roundNumber(),
+                                        round.eventRevision(),
+                                        change.epoch(),
+                                        change.logIndex(),
+                                        change.timeMillis() * 1000,
+                                        listDeviceIds(state, change.addedDevices()),
+                                        listDeviceIds(state, change.releasedDevices())));
             }
         }
     }
@@ -80,6 +81,19 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                 List<StoredReadings> holders = stores.stream()
                         .filter(store -> store.hasReading(home.deviceId, intervalOffset))
                         .toList();
+                var key = new ReadingModel.Key(home.deviceId, intervalStartMillis);
+                ReadingModel.Upload upload =
+                        context.model().readings.getDurableUploads().get(key);
+                if (upload != null) {
+                    checkOwnerHasReading(home, intervalStartMillis, holders);
+                }
+                if (context.model().readings.mayBeReplaced(key)
+                        || (holders.size() > 1 && context.model().readings.mayBeStoredTwice(home.deviceId))) {
+                    continue;
+                }
+                if (upload != null) {
+                    recordAcknowledgement(key, upload);
+                }
                 long wattHours = holders.stream()
                         .mapToLong(store -> store.getWattHours(home.deviceId, intervalOffset))
                         .sum();
@@ -88,18 +102,29 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                                 HistoryFile.RESULT_ROWS,
                                 new ResultRowRecord(
                                         versionId, ALL_READINGS, 1, home.deviceId, null, wattHours, holders.size()));
-                checkOwnerHasReading(home, intervalStartMillis, holders);
             }
         }
     }
 
+    private void recordAcknowledgement(ReadingModel.Key key, ReadingModel.Upload upload) {
+        context.history()
+                .appendRow(
+                        HistoryTables.ACKNOWLEDGED_READINGS,
+                        new AcknowledgedReadingsRow(
+                                upload.acknowledgedMicros(),
+                                key.deviceId(),
+                                key.startMillis() / 1000,
+                                SimulationParameters.READING_INTERVAL_SECONDS,
+                                1,
+                                upload.wattHours()));
+    }
+
     private void checkOwnerHasReading(SimulatedHome home, long startMillis, List<StoredReadings> holders) {
-        boolean isAcknowledged = home.getAcknowledgedReadings().stream()
-                .anyMatch(reading -> reading.intervalStartMillis() == startMillis);
+
         boolean isAtOwner = holders.stream()
                 .map(StoredReadings::registry)
                 .anyMatch(registry -> registry.isOwnedAt(registry.findDeviceIndex(home.deviceId), startMillis));
-        if (isAcknowledged && !isAtOwner) {
+        if (!isAtOwner) {
             context.observer()
                     .reportViolation(
                             "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"
@@ -109,11 +134,12 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
 
     private StoredReadings readStore(String region, long startMillis, long endMillis) {
         CellProgram node = context.random().chooseItem(cluster.getCellPrograms(region));
-        DeviceRegistry registry = node.state.getRegistry();
+        DeviceRegistry registry = node.getState().getRegistry();
         return new StoredReadings(
                 registry,
-                node.readings.stateMachine.readBlock(
-                        new ReadingQuery(Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)));
+                node.getReadings()
+                        .readBlock(new ReadingQuery(
+                                Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)));
     }
 
     private void recordManifest(String versionId, long startMillis) {

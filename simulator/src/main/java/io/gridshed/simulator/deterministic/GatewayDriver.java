@@ -20,7 +20,9 @@ import org.roaringbitmap.RoaringBitmap;
 /** Runs one node's gateway core and CoAP binding in place of the UDP transport's threads. */
 final class GatewayDriver {
     private static final long POLL_INTERVAL_MICROS = 15 * EventQueue.MILLISECOND;
-    /** After this many polls without work, the node's maintenance timer alone calls the workers. */
+    private static final long IDLE_POLL_INTERVAL_MICROS = 100 * EventQueue.MILLISECOND;
+
+    /** After this many polls without work, only the idle poll calls the workers. */
     private static final int IDLE_POLL_COUNT = 5;
 
     private final SimulatedProcess process;
@@ -41,9 +43,13 @@ final class GatewayDriver {
             }
         };
         var binding =
-                new CoapBinding(core, SimulatedCluster.DEVICE_SECRET, process.getRandom(), _ -> output, _ -> output);
+                new CoapBinding(core, SimulatedConfiguration.SECRET, process.getRandom(), _ -> output, _ -> output);
         deviceInput = binding.createDeviceInput();
         backlogInput = binding.createBacklogInput();
+        process.repeatTask(() -> {
+            runWorkers();
+            return IDLE_POLL_INTERVAL_MICROS;
+        });
         dependencies.control().getState().addListener(new RegionListener() {
             @Override
             public void handleShadowChange(RoaringBitmap deviceIndexes) {

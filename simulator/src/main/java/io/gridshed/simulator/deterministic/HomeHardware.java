@@ -2,6 +2,9 @@ package io.gridshed.simulator.deterministic;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.gridshed.agent.platform.DevicePlatform;
 import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.protocol.message.DesiredState;
@@ -9,15 +12,15 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
-import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.LoggedCommand;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
 
     private final int normalWatts;
     private final NavigableMap<Long, Reading> unacknowledgedReadings = new TreeMap<>();
-    private final List<Reading> acknowledgedReadings = new ArrayList<>();
+    private final RangeMap<Long, String> curtailedMicros = TreeRangeMap.create();
     private final ByteWriter commandBuffer = new ByteWriter(PayloadWriter.MAX_DESIRED_STATE_LENGTH);
     private DesiredState appliedState = DesiredState.createIdle(SequenceNumber.ZERO);
     private @Nullable DesiredState runningCurtailment;
@@ -56,10 +59,6 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
         return appliedState;
     }
 
-    final List<Reading> getAcknowledgedReadings() {
-        return acknowledgedReadings;
-    }
-
     final void recordRow(DeviceLogKind kind, @Nullable DesiredState state, long requestSentMicros) {
         LoggedCommand command = state == null ? null : LoggedCommand.fromState(state, commandBuffer);
         context.history()
@@ -72,6 +71,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     public final void startCurtailment(long nowMillis, DesiredState state) {
         endCurtailment(nowMillis);
         runningCurtailment = state;
+        curtailedMicros.put(Range.atLeast(context.getNowMicros()), state.eventId());
         context.observer().countCase(Coverage.CURTAILMENT_STARTED);
         recordRow(DeviceLogKind.CURTAILMENT_STARTED, state, 0);
     }
@@ -82,6 +82,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
         if (runningCurtailment != null) {
             recordRow(DeviceLogKind.CURTAILMENT_ENDED, runningCurtailment, 0);
             runningCurtailment = null;
+            curtailedMicros.remove(Range.atLeast(context.getNowMicros()));
         }
     }
 
@@ -124,18 +125,16 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
                 .values();
         for (Reading reading : readings) {
             context.observer().countCase(Coverage.READING_ACKNOWLEDGED);
-            context.history()
-                    .appendRow(
-                            HistoryTables.ACKNOWLEDGED_READINGS,
-                            new AcknowledgedReadingsRow(
+            context.model()
+                    .readings
+                    .addUpload(
+                            new ReadingModel.Key(deviceId, reading.intervalStartMillis()),
+                            new ReadingModel.Upload(
+                                    reading.energyWattHours(),
                                     context.getNowMicros(),
-                                    deviceId,
-                                    reading.intervalStartMillis() / 1000,
-                                    intervalSeconds,
-                                    1,
-                                    reading.energyWattHours()));
+                                    findCurtailingEvent(reading.intervalStartMillis() * 1000)));
         }
-        acknowledgedReadings.addAll(readings);
+
         readings.clear();
     }
 
@@ -143,6 +142,12 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     public final void discardReadings(long firstIntervalStartMillis, int readingCount) {
         context.observer().reportViolation("device_id=" + deviceId + " was told to discard valid readings");
         super.removeReadings(firstIntervalStartMillis, readingCount);
+    }
+
+    private @Nullable String findCurtailingEvent(long intervalStartMicros) {
+        Map.Entry<Range<Long>, String> period = curtailedMicros.getEntry(intervalStartMicros);
+        long endMicros = intervalStartMicros + SimulationParameters.READING_INTERVAL_SECONDS * EventQueue.SECOND;
+        return period != null && period.getKey().contains(endMicros) ? period.getValue() : null;
     }
 
     private void advanceMeter(long timeMillis) {

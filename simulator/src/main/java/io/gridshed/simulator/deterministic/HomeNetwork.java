@@ -52,15 +52,16 @@ final class HomeNetwork {
     void sendToNode(SimulatedHome home, String nodeId, Supplier<CellProgram> node, MessageKind kind, byte[] datagram) {
         transmitDatagram(home, nodeId, () -> {
             CellProgram program = node.get();
-            program.getProcess().scheduleTask(0, () -> program.gateway.receiveDatagram(kind, datagram, home.address));
+            program.getProcess()
+                    .scheduleTask(0, () -> program.getGateway().receiveDatagram(kind, datagram, home.address));
         });
     }
 
     void sendToHome(Host sender, byte[] array, int length, InetSocketAddress destination) {
         SimulatedHome home = homes.get(destination.getPort() - 1);
         byte[] datagram = Arrays.copyOf(array, length);
-        home.recordTransmission(sender.getId(), datagram);
-        transmitDatagram(home, sender.getId(), () -> home.receiveDatagram(datagram));
+        home.recordTransmission(sender, datagram);
+        transmitDatagram(home, sender.getId(), () -> home.receiveDatagram(sender, datagram));
     }
 
     private void transmitDatagram(SimulatedHome home, String nodeId, Runnable delivery) {

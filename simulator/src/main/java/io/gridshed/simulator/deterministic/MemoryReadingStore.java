@@ -36,7 +36,7 @@ final class MemoryReadingStore implements ReadingStore {
     @Override
     public void addBatch(LoggedBatch batch) {
         checkState(
-                !batch.isCorrection() && batch.plausibleRanges().isEmpty(),
+                batch.plausibleRanges().isEmpty(),
                 "The batch at logIndex=%s is not a plausible upload",
                 batch.logIndex());
         batches.add(batch);
@@ -57,6 +57,10 @@ final class MemoryReadingStore implements ReadingStore {
                     if (startMillis >= query.startMillis() && startMillis < query.endMillis()) {
                         int intervalOffset =
                                 (int) ((startMillis - query.startMillis()) / 1000 / cursor.getIntervalSeconds());
+                        if (batch.isCorrection()) {
+                            block.addCorrection(deviceIndex, intervalOffset, cursor.getEnergyWattHours());
+                            continue;
+                        }
                         observer.countCaseIf(
                                 block.getFlags(deviceIndex, intervalOffset) != 0, Coverage.READING_LOGGED_AGAIN);
                         block.addReading(
@@ -83,6 +87,7 @@ final class MemoryReadingStore implements ReadingStore {
             ByteArrayDataOutput output = ByteStreams.newDataOutput();
             for (LoggedBatch batch : captured) {
                 output.writeLong(batch.logIndex());
+                output.writeBoolean(batch.isCorrection());
                 output.writeInt(batch.packedChunks().length);
                 output.write(batch.packedChunks());
             }
@@ -96,9 +101,10 @@ final class MemoryReadingStore implements ReadingStore {
         ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE_NAME)));
         while (input.hasRemaining()) {
             long logIndex = input.getLong();
+            boolean isCorrection = input.get() != 0;
             byte[] packedChunks = new byte[input.getInt()];
             input.get(packedChunks);
-            batches.add(new LoggedBatch(logIndex, false, packedChunks, Map.of()));
+            batches.add(new LoggedBatch(logIndex, isCorrection, packedChunks, Map.of()));
         }
     }
 

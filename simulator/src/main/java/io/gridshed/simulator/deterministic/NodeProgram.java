@@ -1,16 +1,133 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.replication.StateMachine;
-import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
-import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
 
-/** The production components that one server process runs. */
-sealed interface NodeProgram permits CellProgram, CenterProgram {
-    SimulatedProcess getProcess();
+import io.gridshed.api.auth.Principal;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.http.Problem;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.http.Problems;
+import io.gridshed.api.http.Request;
+import io.gridshed.api.http.Route;
+import io.gridshed.api.node.Futures;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.node.NodeRuntime;
+import io.gridshed.api.task.TimedWaiter;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.log.SimulatedLog;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
+import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One server process: the production subsystems of a node, on simulated threads, time, logs and channels. */
+abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, CenterProgram {
+    private static final Principal OPERATOR = new Principal("simulation", "operator", Role.ADMINISTRATOR, null);
+
+    final SimulatedProcess process;
+    final RpcEndpoint endpoint;
+
+    private final Map<LogKind, LogGroup> groups;
+    private final Map<LogKind, SimulatedLog> logs = new EnumMap<>(LogKind.class);
+
+    NodeProgram(SimulatedProcess process, Map<LogKind, LogGroup> groups) {
+        this.process = process;
+        this.groups = groups;
+        endpoint = new RpcEndpoint(process, new HashMap<>());
+    }
+
+    abstract List<Route> getRoutes();
+
+    /** Returns the node's control log or center log. */
+    abstract SimulatedLog getMainLog();
+
+    final SimulatedProcess getProcess() {
+        return process;
+    }
+
+    final SimulatedLog getLog(LogKind kind) {
+        return requireNonNull(logs.get(kind));
+    }
 
     /** Completes when all logs of the node have caught up. */
-    CompletableFuture<Void> awaitReady();
+    final CompletableFuture<Void> awaitReady() {
+        return CompletableFuture.allOf(
+                logs.values().stream().map(SimulatedLog::awaitReady).toArray(CompletableFuture<?>[]::new));
+    }
 
-    /** Returns the state machine of the node's control log or center log. */
-    StateMachine getStateMachine();
+    /** Runs the route's handler. Call this on a thread of the process. An internal error fails the seed. */
+    final ApiResponse handleCall(ApiCall call, String idempotencyKey) {
+        if (!getMainLog().awaitReady().isDone()) {
+            return new ApiResponse("", ProblemType.UNAVAILABLE.createProblem("The node has not caught up"));
+        }
+        Route route = getRoutes().stream()
+                .filter(candidate -> candidate.method().equals(call.method())
+                        && candidate.path().equals(call.path()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("No route serves call=" + call));
+        var output = new ByteArrayOutputStream();
+        try {
+            route.handler()
+                    .handleRequest(new Request(new SimulatedExchange(call, idempotencyKey), route, OPERATOR), output);
+            return new ApiResponse(output.toString(StandardCharsets.UTF_8), null);
+        } catch (IOException | RuntimeException e) {
+            Problem problem = Problems.fromException(e);
+            if (problem.hasType(ProblemType.INTERNAL_ERROR)) {
+                observeFailure(e);
+            }
+            return new ApiResponse("", problem);
+        }
+    }
+
+    @Override
+    public final ThreadFactory getThreadFactory() {
+        return process.getThreadFactory();
+    }
+
+    @Override
+    public final TimedWaiter getWaiter() {
+        return process;
+    }
+
+    @Override
+    public final void observeFailure(Exception failure) {
+        process.reportFailure(failure);
+    }
+
+    @Override
+    public final RandomGenerator getRandom() {
+        return process.getRandom();
+    }
+
+    @Override
+    public final ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
+        logs.put(kind, requireNonNull(groups.get(kind)).startReplica(process, stateMachine));
+        return getLog(kind);
+    }
+
+    @Override
+    public final boolean shouldWarmUp() {
+        return false;
+    }
+
+    /** Computes on the simulation's own thread, so that simulated time stands still while real threads work. */
+    @Override
+    public final <T> T runComputation(Supplier<T> computation) {
+        long durationMicros = process.getRandom().drawLogUniform(EventQueue.MILLISECOND, 3 * EventQueue.SECOND);
+        return Futures.awaitResult(
+                CompletableFuture.supplyAsync(computation, task -> process.scheduleTask(durationMicros, task)));
+    }
 }

@@ -76,6 +76,9 @@ final class ServerFaults {
     private void crashServer(SimulatedServer<?> server) {
         if (!server.isFaulty()) {
             server.cutPower();
+            if (random.drawBoolean(0.3)) {
+                random.chooseItem(server.logs).tearLastWrite(server.host);
+            }
             context.scheduleRecovery(MIN_OUTAGE_MICROS, MAX_NODE_OUTAGE_MICROS, server::startProcess);
         }
     }

@@ -3,43 +3,65 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.io.Closer;
 import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterSecrets;
 import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.operator.BootstrapNodes;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.Host;
+import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
+import io.gridshed.simulator.deterministic.runtime.RpcNetwork;
+import io.gridshed.simulator.deterministic.runtime.SimulatedChannels;
+import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** The center and two regions' cells. */
-final class SimulatedCluster {
+final class SimulatedCluster implements RpcNetwork {
     static final List<String> REGIONS = List.of("north", "south");
-    static final byte[] DEVICE_SECRET = new byte[32];
-    private static final int CENTER_NODE_COUNT = 3;
-    private static final int BASE_PORT = 7000;
+
+    private static final Pattern READ_METHOD_NAME = Pattern.compile("Read|Get|List|Quote");
 
     private final SimulationContext context;
     private final ClusterConfig config;
+    private final ClusterSecrets secrets;
+    private final Path root;
+    private final List<Closer> closers = new ArrayList<>();
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<String, NodeList> nodeLists;
     private final List<SimulatedServer<CenterProgram>> center = new ArrayList<>();
     private final ListMultimap<String, SimulatedServer<CellProgram>> cells = ArrayListMultimap.create();
-    private final Map<String, SimulatedServer<CellProgram>> cellServersById = new HashMap<>();
+    private final Map<String, SimulatedServer<?>> serversById = new HashMap<>();
 
-    /** @param root holds the snapshots */
-    SimulatedCluster(SimulationContext context, Path root, HomeNetwork homeNetwork) {
+    /** @param root holds the nodes' files */
+    SimulatedCluster(SimulationContext context, Path root, HomeNetwork homeNetwork) throws IOException {
         this.context = context;
-        config = createConfig(context.parameters().cellNodeCount());
+        this.root = root;
+        config = SimulatedConfiguration.createConfig(context.parameters());
+        secrets = SimulatedConfiguration.writeSecrets(root.resolve("secrets"));
+        metrics.config().meterFilter(MeterFilter.deny());
         nodeLists = Maps.toMap(REGIONS, region -> BootstrapNodes.createNodeList(config, region));
         List<Host> centerHosts = createHosts(ClusterConfig.CENTER);
         LogGroup centerLog = createLog("center", centerHosts, root);
@@ -59,9 +81,9 @@ final class SimulatedCluster {
                         List.of(controlLog, readingsLog),
                         process -> new CellProgram(context, process, controlLog, readingsLog, this, homeNetwork));
                 cells.put(region, server);
-                cellServersById.put(host.getId(), server);
             }
         }
+        listServers().forEach(server -> serversById.put(server.host.getId(), server));
     }
 
     ClusterConfig getConfig() {
@@ -86,7 +108,7 @@ final class SimulatedCluster {
     }
 
     CellProgram getCellProgram(NodeAddress address) {
-        return requireNonNull(cellServersById.get(address.host())).getProgram();
+        return (CellProgram) requireNonNull(serversById.get(address.host())).getProgram();
     }
 
     List<SimulatedServer<?>> getSite(String site) {
@@ -99,6 +121,83 @@ final class SimulatedCluster {
                 .toList();
     }
 
+    /** Reads the state of the center node that has applied the most entries. */
+    <T> T readCenterState(Function<CenterState, T> reader) {
+        return Collections.max(
+                        center,
+                        Comparator.comparingLong(server ->
+                                server.getProgram().getMainLog().getStatus().appliedIndex()))
+                .getProgram()
+                .readState(reader);
+    }
+
+    /** Returns the state of the node of {@code region} that has applied the most entries. */
+    RegionStateMachine getCellState(String region) {
+        return Collections.max(
+                Lists.transform(getCellPrograms(region), CellProgram::getState),
+                Comparator.comparingLong(RegionStateMachine::getAppliedIndex));
+    }
+
+    NodeContext createNodeContext(NodeProgram program) {
+        Host host = program.process.getHost();
+        return new NodeContext(
+                config,
+                config.getNode(host.getId()),
+                secrets,
+                root.resolve(host.getId()),
+                host,
+                new SimulatedChannels(program.process, this),
+                metrics,
+                program);
+    }
+
+    /** Returns a closer that {@link #closeNodes} closes. */
+    Closer createCloser() {
+        closers.add(Closer.create());
+        return closers.getLast();
+    }
+
+    /** Ends the real threads of the subsystems. A simulated thread closes each node, because closing may block. */
+    void closeNodes() {
+        context.queue().clearTasks();
+        listServers().forEach(server -> server.getProgram().process.killProcess());
+        var process = new SimulatedProcess(center.getFirst().host);
+        closers.forEach(closer -> process.startThread(() -> {
+            try {
+                closer.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        context.queue().runFor(0);
+    }
+
+    @Override
+    public List<String> listNodeIds(String site) {
+        return Lists.transform(config.getSiteNodes(site), NodeConfig::id);
+    }
+
+    @Override
+    public RpcEndpoint getEndpoint(String nodeId) {
+        return requireNonNull(serversById.get(nodeId)).getProgram().endpoint;
+    }
+
+    /** The pause can last until the faults stop, and so outlast a failover, a cancel or a rebuild. */
+    @Override
+    public long drawSenderPauseMicros(String methodName) {
+        context.observer().countCaseIf(methodName.equals("ForwardReadings"), Coverage.READINGS_FORWARDED);
+        if (!context.hasFaults()
+                || READ_METHOD_NAME.matcher(methodName).lookingAt()
+                || !context.random().drawBoolean(context.parameters().senderPauseProbability())) {
+            return 0;
+        }
+        long pauseMicros = context.random().nextLong(context.getRemainingFaultMicros());
+        context.observer().countCase(Coverage.SENDER_PAUSED);
+        context.observer()
+                .writeTrace(() -> "The sender of method=" + methodName + " pauses for pause_us=" + pauseMicros);
+        return pauseMicros;
+    }
+
     private List<Host> createHosts(String site) {
         return config.getSiteNodes(site).stream()
                 .map(node -> new Host(
@@ -108,24 +207,5 @@ final class SimulatedCluster {
 
     private LogGroup createLog(String name, List<Host> hosts, Path root) {
         return new LogGroup(name, hosts, context.parameters().snapshotIntervalCount(), root, context.observer());
-    }
-
-    private static ClusterConfig createConfig(int cellNodeCount) {
-        List<NodeConfig> nodes = new ArrayList<>();
-        for (String site : Iterables.concat(List.of(ClusterConfig.CENTER), REGIONS)) {
-            int nodeCount = site.equals(ClusterConfig.CENTER) ? CENTER_NODE_COUNT : cellNodeCount;
-            for (int number = 1; number <= nodeCount; number++) {
-                String id = site + "-" + number;
-                nodes.add(new NodeConfig(id, site, NodeConfig.Role.VOTER, id, id, id, BASE_PORT));
-            }
-        }
-        return new ClusterConfig(
-                ClusterConfig.FORMAT_VERSION,
-                SimulationParameters.READING_INTERVAL_SECONDS,
-                REGIONS.stream()
-                        .map(region -> new RegionConfig(region, ZoneOffset.UTC, List.of()))
-                        .toList(),
-                nodes,
-                Map.of());
     }
 }

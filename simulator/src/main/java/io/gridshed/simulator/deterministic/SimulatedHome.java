@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic;
 
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.DeviceAgent;
+import io.gridshed.agent.platform.DurableState;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Command;
@@ -10,8 +11,10 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.deterministic.model.Curtailment;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import io.gridshed.simulator.fleet.runtime.DeviceClock;
@@ -29,10 +32,16 @@ final class SimulatedHome extends HomeHardware {
     private final SimulatedCluster cluster;
     private final HomeNetwork network;
     private final AgentRuntime runtime;
-    private final DeviceCredentials credentials;
+
     private final DeviceClock clock;
     private HomeNetwork.Impairment impairment = HomeNetwork.Impairment.NONE;
     private @Nullable DeviceAgent agent;
+    private DeviceCredentials credentials;
+    private boolean isAwaitingInstaller;
+
+    /** The region that sent the applied state. */
+    private String commandingRegion = "";
+
     private long wakeUpMicros = Long.MAX_VALUE;
     private boolean isRecordedAsOnline = true;
 
@@ -92,6 +101,30 @@ final class SimulatedHome extends HomeHardware {
         recordLinkState();
     }
 
+    /** The history shows the link as down until {@link #installCredentials}, since the device may be locked out. */
+    void awaitInstaller() {
+        isAwaitingInstaller = true;
+        recordLinkState();
+    }
+
+    /** @param isNewUnit whether the opt-out state and its counter start again */
+    void installCredentials(DeviceCredentials newCredentials, boolean isNewUnit) {
+        boolean hadPower = hasPower();
+        if (hadPower) {
+            cutPower();
+        }
+        credentials = newCredentials;
+        isAwaitingInstaller = false;
+        if (isNewUnit) {
+            storeState(
+                    new DurableState(loadState().sequenceNumber(), loadState().hasEnded(), false, 0));
+            recordRow(DeviceLogKind.OPTED_IN, null, 0);
+        }
+        if (hadPower) {
+            bootDevice();
+        }
+    }
+
     /** Opts out, or in again. */
     void toggleOptOut() {
         if (agent != null) {
@@ -104,14 +137,22 @@ final class SimulatedHome extends HomeHardware {
     }
 
     /** Records the command in a datagram that a node has just written, before loss and delay. */
-    void recordTransmission(String nodeId, byte[] datagram) {
+    void recordTransmission(Host sender, byte[] datagram) {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
         Command command = findCommand(message);
         if (agent != null && command != null) {
             long sentMillis = message instanceof FromNode.SyncResponse response
                     ? agent.findRequestSentMillis(response)
                     : DeviceAgent.NOT_OUTSTANDING;
-            context.observer().writeTrace(() -> nodeId + " sends to " + deviceId + ": " + command);
+            if (command.state().isCurtailment()) {
+                context.model()
+                        .addTransmission(new Curtailment(
+                                context.getNowMicros(),
+                                deviceId,
+                                command.state().eventId(),
+                                sender.getSite()));
+            }
+            context.observer().writeTrace(() -> sender.getId() + " sends to " + deviceId + ": " + command);
             recordRow(
                     DeviceLogKind.TRANSMITTED,
                     command.state(),
@@ -119,12 +160,17 @@ final class SimulatedHome extends HomeHardware {
         }
     }
 
-    void receiveDatagram(byte[] datagram) {
+    void receiveDatagram(Host sender, byte[] datagram) {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
         if (agent != null && message != null) {
             countArrival(message);
             DesiredState previousState = getAppliedState();
+            long redirectedMillis =
+                    message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Redirect
+                            ? agent.findRequestSentMillis(response)
+                            : DeviceAgent.NOT_OUTSTANDING;
             agent.receiveMessage(message, getDeviceMillis());
+            reportHeldCurtailment(sender.getSite(), previousState, redirectedMillis);
             if (!isRecordedAsOnline && !getAppliedState().equals(previousState)) {
                 // The checkers take an applied command as proof of a working link.
                 recordRow(DeviceLogKind.LINK_DOWN, null, 0);
@@ -137,6 +183,24 @@ final class SimulatedHome extends HomeHardware {
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         context.observer().writeTrace(() -> deviceId + " sends " + kind + " to " + node.host());
         network.sendToNode(this, node.host(), () -> cluster.getCellProgram(node), kind, datagram.toByteArray());
+    }
+
+    /** @param redirectedMillis when the device sent the request that {@code region} has redirected, if it has */
+    private void reportHeldCurtailment(String region, DesiredState previousState, long redirectedMillis) {
+        DesiredState state = getAppliedState();
+        if (!state.isCurtailment()) {
+            return;
+        }
+        if (!state.equals(previousState)) {
+            commandingRegion = region;
+            context.model().addApplication(new Curtailment(context.getNowMicros(), deviceId, state.eventId(), region));
+        } else if (redirectedMillis != DeviceAgent.NOT_OUTSTANDING
+                && region.equals(commandingRegion)
+                && isCurtailed()) {
+            context.model()
+                    .addRedirect(new Curtailment(
+                            clock.toReferenceMicros(redirectedMillis), deviceId, state.eventId(), region));
+        }
     }
 
     private void countArrival(FromNode message) {
@@ -192,7 +256,7 @@ final class SimulatedHome extends HomeHardware {
     }
 
     private void recordLinkState() {
-        boolean isOnline = agent != null && impairment.equals(HomeNetwork.Impairment.NONE);
+        boolean isOnline = agent != null && !isAwaitingInstaller && impairment.equals(HomeNetwork.Impairment.NONE);
         if (isOnline != isRecordedAsOnline) {
             isRecordedAsOnline = isOnline;
             recordRow(isOnline ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN, null, 0);

@@ -1,13 +1,15 @@
 package io.gridshed.simulator.deterministic;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Throwables;
-import io.gridshed.api.http.ProblemException;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.api.http.Problem;
 import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
-import io.gridshed.replication.LogUnavailableException;
-import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
@@ -18,16 +20,16 @@ import io.gridshed.simulator.history.ReferenceClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each operator request to random nodes until its outcome is final, and records every attempt. */
+/** Sends the operator's requests to random nodes, repeats them, and records every attempt of a change. */
 final class SimulatedOperator {
     private static final long ATTEMPT_TIMEOUT_MICROS = 20 * EventQueue.SECOND;
     private static final long MAX_RETRY_DELAY_MICROS = 8 * EventQueue.SECOND;
     private static final double RESPONSE_LOSS_PROBABILITY = 0.05;
-    /** Marks a region's rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
+
+    /** Marks the rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
     private static final String INVALID = "invalid";
 
     /** What the history records about a request, besides its responses. */
@@ -40,88 +42,244 @@ final class SimulatedOperator {
         static Description ofEvent(String action, String eventId, @Nullable JsonNode scope) {
             return new Description(action, eventId, List.of(), scope, null);
         }
+
+        static Description ofDevices(String action, List<String> deviceIds) {
+            return new Description(action, null, deviceIds, null, null);
+        }
+
+        static Description ofMove(List<String> deviceIds, String destinationRegion) {
+            return new Description(OperatorRecord.MOVE_DEVICES, null, deviceIds, null, destinationRegion);
+        }
     }
 
-    /** @param handler runs the production service on a thread of the chosen node, with the request's identifier */
-    private record Request<P extends NodeProgram>(
-            String requestId,
-            Description description,
-            List<SimulatedServer<P>> site,
-            BiFunction<P, String, OperationResponse> handler) {}
+    /** A request that is answered with an {@link OperationResponse}, and repeated under one idempotency key. */
+    final class Change {
+        final Operation operation;
+        final String idempotencyKey;
+
+        private final String requestId = createRequestId();
+        private final Description description;
+        private final ApiCall call;
+        private final List<OperatorRecord> records = new ArrayList<>();
+        private final CompletableFuture<OperationResponse> finalResponse = new CompletableFuture<>();
+
+        /** For a request to a region: a sequence of its local actions that includes the request. */
+        private long localActionSequence = Long.MAX_VALUE;
+
+        /** Whether the site was lost, with its idempotency keys. The request must not be repeated then. */
+        private boolean isAbandoned;
+
+        private Change(Description description, String site, ApiCall call, @Nullable String reusedKey) {
+            this.description = description;
+            this.call = call;
+            operation = new Operation(site, context.getNowMicros());
+            idempotencyKey = requireNonNullElse(reusedKey, requestId);
+        }
+
+        /** Runs {@code action} once the request is acknowledged, refused, invalid or abandoned. */
+        void addCompletionListener(Consumer<OperationResponse> action) {
+            var _ = finalResponse.thenAccept(response -> runLater(0, () -> action.accept(response)));
+        }
+    }
 
     private final SimulationContext context;
+    private final SimulatedCluster cluster;
     private final SimulatedProcess process;
-    private final List<Request<?>> requests = new ArrayList<>();
-    private final List<String> openRequestIds = new ArrayList<>();
+    private final List<Change> changes = new ArrayList<>();
+    private final List<String> openTasks = new ArrayList<>();
+    private final Multiset<String> lossCounts = HashMultiset.create();
+    private int requestCount;
 
-    SimulatedOperator(SimulationContext context) {
+    SimulatedOperator(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
+        this.cluster = cluster;
         process = new SimulatedProcess(new Host(
                 "operator", "operator", context.parameters().serverLatencyMicros(), context.queue(), context.random()));
     }
 
-    /** Returns the requests that are neither acknowledged nor refused yet. */
-    List<String> getOpenRequestIds() {
-        return openRequestIds;
+    /** Describes the requests in flight and the steps that are still to come. */
+    List<String> getOpenTasks() {
+        return openTasks;
     }
 
-    <P extends NodeProgram> void sendRequest(
-            Description description, List<SimulatedServer<P>> site, BiFunction<P, String, OperationResponse> handler) {
-        var request = new Request<>("request-" + requests.size(), description, site, handler);
-        requests.add(request);
-        startRequest(request);
+    String createRequestId() {
+        return "request-" + requestCount++;
+    }
+
+    /** Runs the next step of a procedure after a random delay. The run does not end before it. */
+    void runLater(long maxDelayMicros, Runnable step) {
+        scheduleStep("next step", maxDelayMicros, step);
+    }
+
+    void retryLater(String description, Runnable step) {
+        scheduleStep(description, MAX_RETRY_DELAY_MICROS, step);
+    }
+
+    /** Sends the request until it is acknowledged or refused. */
+    Change sendChange(Description description, String site, ApiCall call) {
+        return sendChange(description, site, call, null);
+    }
+
+    Change sendChange(Description description, String site, ApiCall call, @Nullable String reusedKey) {
+        var change = new Change(description, site, call, reusedKey);
+        changes.add(change);
+        sendAttempt(change);
+        return change;
     }
 
     /** Sends an earlier request again, under its idempotency key. */
     void replayRequest() {
-        if (!requests.isEmpty()) {
-            startRequest(context.random().chooseItem(requests));
+        if (!changes.isEmpty()) {
+            sendAttempt(context.random().chooseItem(changes));
         }
     }
 
-    private void startRequest(Request<?> request) {
-        openRequestIds.add(request.requestId());
-        sendAttempt(request);
+    /** Tells the history's checkers that a change may take effect from now on, without a request of that kind. */
+    void recordPossibleChange(Description description) {
+        context.history()
+                .appendRecord(
+                        HistoryFile.OPERATOR,
+                        createRecord(
+                                createRequestId(),
+                                description,
+                                context.getNowMicros(),
+                                Outcome.UNKNOWN,
+                                createUnknownOutcome("")));
     }
 
-    private <P extends NodeProgram> void sendAttempt(Request<P> request) {
-        long sentMicros = context.getNowMicros();
-        var response = new CompletableFuture<OperationResponse>();
-        P program = context.random().chooseItem(request.site()).getProgram();
+    void sendOnce(String site, ApiCall call, String idempotencyKey, Consumer<ApiResponse> listener) {
+        String description = idempotencyKey + " to " + site + ": " + call;
+        openTasks.add(description);
+        var response = new CompletableFuture<ApiResponse>();
+        NodeProgram program = context.random().chooseItem(cluster.getSite(site)).getProgram();
         SimulatedProcess server = program.getProcess();
+        context.observer().writeTrace(() -> "The operator sends " + description);
         boolean isResponseLost = context.hasFaults() && context.random().drawBoolean(RESPONSE_LOSS_PROBABILITY);
         process.sendMessage(
                 server,
                 () -> server.startThread(() -> {
-                    OperationResponse answer = handleRequest(request, program);
+                    ApiResponse answer = program.handleCall(call, idempotencyKey);
                     if (!isResponseLost) {
                         server.sendMessage(process, () -> response.complete(answer));
                     }
                 }));
         process.scheduleTask(
-                server.isKilled() ? 0 : ATTEMPT_TIMEOUT_MICROS, () -> response.complete(createUnknownOutcome(request)));
-        var _ = response.thenAccept(
-                answer -> process.scheduleTask(0, () -> finishAttempt(request, sentMicros, answer)));
+                server.isKilled() ? 0 : ATTEMPT_TIMEOUT_MICROS, () -> response.complete(ApiResponse.TIMEOUT));
+        var _ = response.thenAccept(answer -> process.scheduleTask(0, () -> {
+            context.observer().writeTrace(() -> idempotencyKey + " is answered with problem=" + answer.problem());
+            openTasks.remove(description);
+            listener.accept(answer);
+        }));
     }
 
-    private static <P extends NodeProgram> OperationResponse handleRequest(Request<P> request, P program) {
-        try {
-            return request.handler().apply(program, request.requestId());
-        } catch (ProblemException e) {
-            return OperationResponse.fromProblem(request.requestId(), e.getProblem())
-                    .orElseGet(() ->
-                            OperationResponse.createFailure(Outcome.UNKNOWN, request.requestId(), INVALID, List.of()));
-        } catch (LogUnavailableException | OutcomeUnknownException | CompletionException e) {
-            Throwable cause = Throwables.getRootCause(e);
-            if (!(cause instanceof LogUnavailableException || cause instanceof OutcomeUnknownException)) {
-                throw e;
+    /** Repeats the request after each status 5xx, unless the site has been lost meanwhile. */
+    void sendUntilAnswered(String site, ApiCall call, String idempotencyKey, Consumer<ApiResponse> listener) {
+        repeatCall(site, lossCounts.count(site), call, idempotencyKey, listener);
+    }
+
+    /** Sends a request until it is answered, and passes its JSON to {@code listener} if it succeeds. */
+    <T> void fetchJson(String site, ApiCall call, Class<T> type, Consumer<T> listener) {
+        sendUntilAnswered(site, call, createRequestId(), response -> {
+            if (response.isSuccessful()) {
+                listener.accept(response.parseJson(type));
             }
-            return createUnknownOutcome(request);
+        });
+    }
+
+    /**
+     * Stops repeating the requests to a lost site, none of whose responses is still in transit. A cell loses the local
+     * actions that the center has not merged, and the center the requests that are still pending.
+     */
+    void abandonRequests(String site) {
+        lossCounts.add(site);
+        for (Change change : changes) {
+            if (change.isAbandoned || !change.operation.getSite().equals(site)) {
+                continue;
+            }
+            change.isAbandoned = true;
+            boolean isKept = change.operation.isAtCenter()
+                    ? change.operation.isAcknowledged()
+                    : change.localActionSequence
+                            <= cluster.readCenterState(
+                                    state -> state.getCells().getCell(site).getLocalActionSequence());
+            if (!isKept) {
+                change.operation.forgetResponses();
+                change.records.stream()
+                        .filter(record -> record.outcome() != OperatorRecord.Outcome.REFUSED)
+                        .forEach(record -> context.history()
+                                .replaceRecord(
+                                        record,
+                                        createRecord(
+                                                change.requestId,
+                                                change.description,
+                                                record.sentMicros(),
+                                                Outcome.UNKNOWN,
+                                                createUnknownOutcome(""))));
+            }
         }
     }
 
-    private void finishAttempt(Request<?> request, long sentMicros, OperationResponse response) {
-        recordAttempt(request, sentMicros, response);
+    private void scheduleStep(String description, long maxDelayMicros, Runnable step) {
+        openTasks.add(description);
+        process.scheduleTask(context.random().nextLong(maxDelayMicros + 1), () -> {
+            openTasks.remove(description);
+            step.run();
+        });
+    }
+
+    private void repeatCall(
+            String site, int lossCount, ApiCall call, String idempotencyKey, Consumer<ApiResponse> listener) {
+        if (lossCounts.count(site) > lossCount) {
+            listener.accept(ApiResponse.TIMEOUT);
+            return;
+        }
+        sendOnce(site, call, idempotencyKey, response -> {
+            if (response.isRetryable()) {
+                retryLater(
+                        call + " after " + response.problem(),
+                        () -> repeatCall(site, lossCount, call, idempotencyKey, listener));
+            } else {
+                listener.accept(response);
+            }
+        });
+    }
+
+    private void sendAttempt(Change change) {
+        if (change.isAbandoned) {
+            change.finalResponse.complete(createUnknownOutcome("The site was lost"));
+            return;
+        }
+        long sentMicros = context.getNowMicros();
+        sendOnce(change.operation.getSite(), change.call, change.idempotencyKey, response -> {
+            Problem problem = response.problem();
+            finishAttempt(
+                    change,
+                    sentMicros,
+                    problem == null
+                            ? response.parseJson(OperationResponse.class)
+                            : OperationResponse.fromProblem(change.requestId, problem)
+                                    .orElseGet(() -> createUnknownOutcome(INVALID)));
+        });
+    }
+
+    private void finishAttempt(Change change, long sentMicros, OperationResponse response) {
+        // The checkers take the regions of an acknowledged cancel for all regions of its event.
+        boolean isPartialCancel = response.outcome() == Outcome.ACKNOWLEDGED
+                && !change.operation.isAtCenter()
+                && change.description.action().equals(OperatorRecord.CANCEL_EVENT);
+        change.records.add(createRecord(
+                change.requestId,
+                change.description,
+                sentMicros,
+                isPartialCancel ? Outcome.PENDING : response.outcome(),
+                response));
+        context.history().appendRecord(HistoryFile.OPERATOR, change.records.getLast());
+        change.operation.recordResponse(context.getNowMicros(), response.outcome(), response.effectiveRegions());
+        if (response.outcome() == Outcome.ACKNOWLEDGED && !change.operation.isAtCenter()) {
+            change.localActionSequence = Math.min(
+                    change.localActionSequence,
+                    cluster.getCellState(change.operation.getSite()).getLastAuditSequence());
+        }
         context.observer()
                 .countCase(
                         switch (response.outcome()) {
@@ -133,40 +291,36 @@ final class SimulatedOperator {
         if (response.outcome() == Outcome.ACKNOWLEDGED
                 || response.outcome() == Outcome.REFUSED
                 || INVALID.equals(response.detail())) {
-            openRequestIds.remove(request.requestId());
+            change.finalResponse.complete(response);
         } else {
-            process.scheduleTask(context.random().nextLong(MAX_RETRY_DELAY_MICROS), () -> sendAttempt(request));
+            retryLater(change.requestId, () -> sendAttempt(change));
         }
     }
 
-    private void recordAttempt(Request<?> request, long sentMicros, OperationResponse response) {
-        Description description = request.description();
+    private OperatorRecord createRecord(
+            String requestId, Description description, long sentMicros, Outcome outcome, OperationResponse response) {
         EventSummary event = response.event();
-        context.history()
-                .appendRecord(
-                        HistoryFile.OPERATOR,
-                        new OperatorRecord(
-                                request.requestId(),
-                                description.action(),
-                                null,
-                                description.eventId(),
-                                sentMicros,
-                                context.getNowMicros(),
-                                OperatorRecord.Outcome.valueOf(
-                                        response.outcome().name()),
-                                response.effectiveRegions(),
-                                response.refusedRegions(),
-                                description.deviceIds(),
-                                description.scope(),
-                                event == null ? null : ReferenceClock.toMicros(event.hardEnd()),
-                                event == null ? null : event.revision(),
-                                event == null ? null : event.targetMw(),
-                                event == null ? null : ReferenceClock.toMicros(event.start()),
-                                event == null ? null : ReferenceClock.toMicros(event.end()),
-                                description.destinationRegion()));
+        return new OperatorRecord(
+                requestId,
+                description.action(),
+                null,
+                description.eventId(),
+                sentMicros,
+                context.getNowMicros(),
+                OperatorRecord.Outcome.valueOf(outcome.name()),
+                response.effectiveRegions(),
+                response.refusedRegions(),
+                description.deviceIds(),
+                description.scope(),
+                event == null ? null : ReferenceClock.toMicros(event.hardEnd()),
+                event == null ? null : event.revision(),
+                event == null ? null : event.targetMw(),
+                event == null ? null : ReferenceClock.toMicros(event.start()),
+                event == null ? null : ReferenceClock.toMicros(event.end()),
+                description.destinationRegion());
     }
 
-    private static OperationResponse createUnknownOutcome(Request<?> request) {
-        return OperationResponse.createFailure(Outcome.UNKNOWN, request.requestId(), "no answer", List.of());
+    private static OperationResponse createUnknownOutcome(String detail) {
+        return OperationResponse.createFailure(Outcome.UNKNOWN, "", detail, List.of());
     }
 }

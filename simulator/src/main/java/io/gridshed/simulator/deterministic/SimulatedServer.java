@@ -8,8 +8,9 @@ import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.ServerFaultRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,19 @@ final class SimulatedServer<P extends NodeProgram> {
     final List<LogGroup> logs;
 
     private final SimulationContext context;
-    private final Function<SimulatedProcess, P> programStarter;
+    private final ProgramStarter<P> programStarter;
     private @Nullable P program;
     private boolean isFaulty;
+    private boolean isRetired;
+    private boolean isAwaitingRebuild;
     private boolean isRecordedAsServing = true;
 
-    SimulatedServer(
-            SimulationContext context, Host host, List<LogGroup> logs, Function<SimulatedProcess, P> programStarter) {
+    @FunctionalInterface
+    interface ProgramStarter<P> {
+        P startProgram(SimulatedProcess process) throws IOException;
+    }
+
+    SimulatedServer(SimulationContext context, Host host, List<LogGroup> logs, ProgramStarter<P> programStarter) {
         this.context = context;
         this.host = host;
         this.logs = logs;
@@ -42,7 +49,7 @@ final class SimulatedServer<P extends NodeProgram> {
 
     /** Returns whether the node is powered off, paused or slow. It has one of these faults at a time. */
     boolean isFaulty() {
-        return isFaulty;
+        return isFaulty || isRetired;
     }
 
     ServerFaultRecord.Server describeServer() {
@@ -50,10 +57,26 @@ final class SimulatedServer<P extends NodeProgram> {
     }
 
     void startProcess() {
-        context.observer().writeTrace(() -> host.getId() + " starts");
-        program = programStarter.apply(new SimulatedProcess(host));
-        var _ = program.awaitReady().thenRun(this::recordAvailability);
+        startProgramIfStopped();
         setFaulty(false);
+    }
+
+    /** Stops the node, because its site is lost. It counts as stopped until {@link #finishRebuild}. */
+    void retireNode() {
+        getProgram().getProcess().killProcess();
+        isRetired = true;
+        isAwaitingRebuild = true;
+        recordAvailability();
+    }
+
+    void startReplacement() {
+        isRetired = false;
+        startProgramIfStopped();
+    }
+
+    void finishRebuild() {
+        isAwaitingRebuild = false;
+        recordAvailability();
     }
 
     void cutPower() {
@@ -93,10 +116,24 @@ final class SimulatedServer<P extends NodeProgram> {
     }
 
     private void recordAvailability() {
-        boolean isServing = !isFaulty && getProgram().awaitReady().isDone();
+        boolean isServing =
+                !isFaulty && !isAwaitingRebuild && getProgram().awaitReady().isDone();
         if (isServing != isRecordedAsServing) {
             isRecordedAsServing = isServing;
             recordFault(isServing ? ServerStep.RESUME : ServerStep.PAUSE, null);
         }
+    }
+
+    private void startProgramIfStopped() {
+        if (isRetired || (program != null && !program.getProcess().isKilled())) {
+            return;
+        }
+        context.observer().writeTrace(() -> host.getId() + " starts");
+        try {
+            program = programStarter.startProgram(new SimulatedProcess(host));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var _ = program.awaitReady().thenRun(this::recordAvailability);
     }
 }

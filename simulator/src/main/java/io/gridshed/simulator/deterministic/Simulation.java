@@ -3,35 +3,33 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.AgentSettings;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.DeviceBatch;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
-import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.check.Promise;
+import io.gridshed.simulator.deterministic.model.ReferenceModel;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
-import io.gridshed.simulator.history.DeviceRow;
-import io.gridshed.simulator.history.HistoryTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one seed: faults and requests, then convergence, then the checks. One JVM runs one seed at a time. */
@@ -50,7 +48,7 @@ public final class Simulation {
     private final SimulatedOperator operator;
     private final Map<Promise, Long> caseCounts = new EnumMap<>(Promise.class);
 
-    private Simulation(long seed, Path root, @Nullable Consumer<String> traceOutput) {
+    private Simulation(long seed, Path root, @Nullable Consumer<String> traceOutput) throws IOException {
         this.root = root;
         var queue = new EventQueue();
         var random = new SeededRandom(seed);
@@ -62,10 +60,11 @@ public final class Simulation {
                 queue,
                 random,
                 observer,
-                new SimulationHistory(seed, parameters.deviceCount(), queue, observer));
+                new SimulationHistory(seed, parameters.deviceCount(), queue, observer),
+                new ReferenceModel(observer::checkModelCase));
         homeNetwork = new HomeNetwork(context);
         cluster = new SimulatedCluster(context, root, homeNetwork);
-        operator = new SimulatedOperator(context);
+        operator = new SimulatedOperator(context, cluster);
     }
 
     /** @param traceOutput receives one line per fault, request, commit and device message, unless it is null */
@@ -78,6 +77,7 @@ public final class Simulation {
             } catch (RuntimeException e) {
                 context.observer().reportViolation(Throwables.getStackTraceAsString(e));
             }
+            simulation.cluster.closeNodes();
             return new SimulationResult(
                     seed,
                     context.observer().getViolations(),
@@ -93,90 +93,94 @@ public final class Simulation {
     private void runPhases() throws IOException {
         List<SimulatedHome> homes = homeNetwork.getHomes();
         cluster.listServers().forEach(SimulatedServer::startProcess);
-        SimulatedCluster.REGIONS.forEach(this::createHomes);
+        Map<String, List<SimulatedHome>> homesByRegion = Maps.toMap(SimulatedCluster.REGIONS, this::createHomes);
         // The first few homes are the preferred subjects of requests, and should be of both regions.
-        new Workload(context, cluster, operator, context.random().shuffleItems(homes)).startRequests();
+        var dependencies = new RequestSource.Dependencies(
+                context, cluster, operator, context.random().shuffleItems(homes), new ArrayList<>());
+        var workload = new Workload(dependencies);
+        homesByRegion.forEach(workload.registry::enrollDevices);
+        workload.startRequests();
         var homeFaults = new HomeFaults(context, homes);
         homeFaults.startFaults();
         new ServerFaults(context, cluster, homeFaults).startFaults();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");
-        awaitConvergence(new ConvergenceChecker(context, cluster, operator, homes));
-
+        var checker = new ConvergenceChecker(context, cluster, operator, homes);
+        boolean isConverged = awaitCompletion(checker::findUnfinishedWork);
         var recorder = new FinalStateRecorder(context, cluster, homes);
-        recorder.recordRounds();
         recorder.recordReadings();
+        if (isConverged) {
+            checker.compareReplicas(root.resolve("final"));
+            new DeviceComparison(dependencies).compareDevices();
+            awaitCompletion(checker::findOperatorWork);
+            if (context.parameters().hasResults()) {
+                settleEvents(workload, checker);
+            }
+        }
+
+        SimulatedCluster.REGIONS.forEach(recorder::recordRounds);
+
+        context.model().checkCurtailments();
         checkHistory();
     }
 
-    private void createHomes(String region) {
+    /** Ends all events, brings their results up to date, and compares those with the model. */
+    private void settleEvents(Workload workload, ConvergenceChecker checker) {
+        long requestedMicros = context.getNowMicros();
+        for (Runnable step : List.<Runnable>of(
+                workload.events::cancelRunningEvents,
+                workload.results::requestRegionalResults,
+                workload.results::requestEventResults)) {
+            step.run();
+            if (!awaitCompletion(checker::findOperatorWork)) {
+                return;
+            }
+        }
+        context.model().results.checkSettlement(workload.results.listSettledManifests(), requestedMicros);
+    }
+
+    private List<SimulatedHome> createHomes(String region) {
         SeededRandom random = context.random();
         AgentSettings settings = AgentSettings.DEFAULTS
                 .withReadingIntervalSeconds(SimulationParameters.READING_INTERVAL_SECONDS)
                 .withKeepaliveMillis(25_000, context.parameters().probesRouters() ? 50_000 : 25_000);
         var runtime = new AgentRuntime(settings, random);
-        var keys = new DeviceKeyDeriver(SimulatedCluster.DEVICE_SECRET);
-        DeviceBatch.Builder batch = DeviceBatch.newBuilder().setRegion(region);
+        var keys = new DeviceKeyDeriver(SimulatedConfiguration.SECRET);
+        List<SimulatedHome> homes = new ArrayList<>();
         for (int index = 0; index < context.parameters().deviceCount() / SimulatedCluster.REGIONS.size(); index++) {
             String deviceId = region + "-device-" + index;
-            String feeder = Workload.FEEDERS.get(index % Workload.FEEDERS.size());
-            DeviceType type = random.chooseItem(List.of(DeviceType.values()));
-            batch.addDevicesBuilder()
-                    .setDeviceId(deviceId)
-                    .setDeviceType(type.ordinal())
-                    .setRatedWatts(HomeHardware.RATED_WATTS)
-                    .setFeeder(feeder);
-            context.history()
-                    .appendRow(
-                            HistoryTables.DEVICES, new DeviceRow(deviceId, region, feeder, type.name(), false, false));
+
             var credentials = new DeviceCredentials(
                     deviceId,
                     keys.deriveKey(deviceId, 0),
                     requireNonNull(cluster.getNodeLists().get(region)));
-            new SimulatedHome(context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random))
-                    .bootDevice();
+            homes.add(new SimulatedHome(
+                    context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random)));
+            homes.getLast().bootDevice();
         }
-        enrollDevices(batch.build());
+        return homes;
     }
 
-    /** Appends the import at a random center node, and repeats that until some node has applied it. */
-    private void enrollDevices(DeviceBatch batch) {
-        context.queue().scheduleTask(ENROLLMENT_RETRY_MICROS, () -> {
-            CenterProgram center =
-                    context.random().chooseItem(cluster.getCenter()).getProgram();
-            String deviceId = batch.getDevices(0).getDeviceId();
-            if (center.replica.readState(state -> state.getDirectory().findDeviceIndex(deviceId))
-                    == DeviceIdTable.NOT_FOUND) {
-                center.getProcess().scheduleTask(0, () -> {
-                    var _ = center.replica.appendEntryAsync(
-                            CenterEntry.newBuilder().setImportDevices(batch));
-                });
-                enrollDevices(batch);
-            }
-        });
-    }
-
-    private void awaitConvergence(ConvergenceChecker checker) throws IOException {
+    /** Runs until {@code findUnfinishedWork} finds none, or reports a violation and returns false. */
+    private boolean awaitCompletion(Supplier<Optional<String>> findUnfinishedWork) {
         long deadlineMicros = context.getNowMicros() + CONVERGENCE_TIMEOUT_MICROS;
         Optional<String> unfinishedWork;
         do {
             context.queue().runFor(CONVERGENCE_POLL_MICROS);
-            unfinishedWork = checker.findUnfinishedWork();
+            unfinishedWork = findUnfinishedWork.get();
         } while (unfinishedWork.isPresent() && context.getNowMicros() < deadlineMicros);
-        if (unfinishedWork.isPresent()) {
-            context.observer().reportViolation("No convergence: " + unfinishedWork.get());
-        } else {
-            checker.compareReplicas(root.resolve("final"));
-        }
+        unfinishedWork.ifPresent(reason -> context.observer().reportViolation("No convergence: " + reason));
+        return unfinishedWork.isEmpty();
     }
 
     private void checkHistory() {
         for (CheckReport.PromiseResult result :
                 HistoryChecker.checkHistory(context.history()).promises()) {
-            // The recorded manifests only carry readings. No production code publishes results here.
+            caseCounts.put(result.promise(), (long) context.observer().countModelCases(result.promise()));
+            // The history's manifests only carry the stored readings. The model checks the published ones.
             if (result.promise() != Promise.P8) {
-                caseCounts.put(result.promise(), result.caseCount());
+                caseCounts.merge(result.promise(), result.caseCount(), Long::sum);
                 result.samples()
                         .forEach(sample -> context.observer().reportViolation(result.promise() + ": " + sample));
             }

@@ -1,8 +1,10 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.simulator.deterministic.model.ReferenceModel;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
+import java.time.Instant;
 
 /** What all parts of one simulation share. */
 record SimulationContext(
@@ -10,7 +12,8 @@ record SimulationContext(
         EventQueue queue,
         SeededRandom random,
         RunObserver observer,
-        SimulationHistory history) {
+        SimulationHistory history,
+        ReferenceModel model) {
     long getNowMicros() {
         return queue.getNowMicros();
     }
@@ -32,12 +35,20 @@ record SimulationContext(
 
     /** Runs {@code recovery} after a random duration up to {@code maxMicros}, or when faults stop if that is earlier. */
     void scheduleRecovery(long minMicros, long maxMicros, Runnable recovery) {
-        long remainingMicros = EventQueue.START_MICROS + parameters.faultMicros() - getNowMicros();
-        queue.scheduleTask(Math.min(random.drawLogUniform(minMicros, maxMicros), remainingMicros), recovery);
+
+        queue.scheduleTask(Math.min(random.drawLogUniform(minMicros, maxMicros), getRemainingFaultMicros()), recovery);
     }
 
     /** Returns the longest duration of a fault. */
     long getMaxOutageMicros() {
         return parameters.faultMicros() * 3 / 4;
+    }
+
+    long getRemainingFaultMicros() {
+        return EventQueue.START_MICROS + parameters.faultMicros() - getNowMicros();
+    }
+
+    Instant getNow() {
+        return Instant.ofEpochMilli(getNowMicros() / 1000);
     }
 }

@@ -8,6 +8,7 @@ import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTable;
 import io.gridshed.simulator.history.RunRecord;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +20,7 @@ final class SimulationHistory implements HistorySource {
     private final RunObserver observer;
     private final MemoryHistory content;
     private final List<Object> entries = new ArrayList<>();
+    private final IdentityHashMap<Object, Object> replacements = new IdentityHashMap<>();
 
     SimulationHistory(long seed, int deviceCount, EventQueue queue, RunObserver observer) {
         this.seed = seed;
@@ -36,6 +38,11 @@ final class SimulationHistory implements HistorySource {
     <T> void appendRow(HistoryTable<T> table, T row) {
         content.appendRow(table, row);
         addEntry(row);
+    }
+
+    /** Gives the checkers {@code replacement} in place of {@code record}, whose promise a lost site has voided. */
+    <T> void replaceRecord(T record, T replacement) {
+        replacements.put(record, replacement);
     }
 
     /** Returns all records and rows, in the order of their creation. */
@@ -57,7 +64,8 @@ final class SimulationHistory implements HistorySource {
 
     @Override
     public <T> void forEachRecord(HistoryFile<T> file, Consumer<T> consumer) {
-        content.forEachRecord(file, consumer);
+        content.forEachRecord(
+                file, record -> consumer.accept(file.recordType().cast(replacements.getOrDefault(record, record))));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import java.time.Duration;
@@ -10,6 +11,8 @@ import java.time.Duration;
  * @param faultMicros how long faults are injected and requests are started
  * @param hasRandomRounds whether rounds add and release arbitrary devices. Safety must not depend on the planner.
  * @param longDelayProbability the share of device datagrams that are delayed by 1 to 40 s
+ * @param senderPauseProbability the share of the RPCs with a change whose sender pauses before it writes them
+ * @param resultDelaySeconds the time from an event's window to its first result version, and between versions
  */
 record SimulationParameters(
         int deviceCount,
@@ -26,7 +29,9 @@ record SimulationParameters(
         boolean probesRouters,
         double lossProbability,
         double duplicationProbability,
-        double longDelayProbability) {
+        double longDelayProbability,
+        double senderPauseProbability,
+        int resultDelaySeconds) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(SeededRandom random) {
@@ -48,6 +53,18 @@ record SimulationParameters(
                 random.drawBoolean(0.25),
                 random.drawRate(0.05),
                 random.drawRate(0.1),
-                random.drawRate(0.03));
+                random.drawRate(0.03),
+                random.drawRate(0.2),
+                random.nextInt(5, 60));
+    }
+
+    /** Minimum on and off times shrink to seconds, so that short events release and add devices again. */
+    DispatchSettings createDispatchSettings() {
+        return DispatchSettings.DEFAULT.scaleByTimeFactor(20).withRoundInterval(roundInterval);
+    }
+
+    /** Random rounds commit no design, which the verifier needs. */
+    boolean hasResults() {
+        return !hasRandomRounds;
     }
 }

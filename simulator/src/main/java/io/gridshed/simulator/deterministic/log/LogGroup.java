@@ -10,10 +10,12 @@ import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One replicated log: its members' disks, their newest replicas, and the entries that any replica has applied. */
 public final class LogGroup {
@@ -97,6 +100,33 @@ public final class LogGroup {
         recoveringIds.add(host.getId());
     }
 
+    /** Tears the last entry of a host that is powered off. It may have acknowledged it, so this counts as a lost disk. */
+    public void tearLastWrite(Host host) {
+        if (canLoseDisk(host) && getDisk(host.getId()).discardLastEntry()) {
+            observer.countCase(Coverage.LAST_WRITE_TORN);
+            observer.writeTrace(() -> host.getId() + " has a torn entry in log=" + name);
+            recoveringIds.add(host.getId());
+        }
+    }
+
+    public LogBackup writeBackup(StateMachine stateMachine, long lastIndex) {
+        return new LogBackup(lastIndex, writeSnapshot(stateMachine.captureSnapshot()));
+    }
+
+    /** Creates the log anew on all members, which are powered off: from {@code backup}, or empty if that is null. */
+    public void recreateLog(@Nullable LogBackup backup) {
+        var disk = new ReplicaDisk();
+        if (backup != null) {
+            disk.term = 1;
+            disk.storeSnapshot(new ReplicaDisk.Snapshot(disk.term, backup.lastIndex(), backup.directory()));
+        }
+        disks.replaceAll((_, _) -> disk.createCopy());
+        backups.replaceAll((_, _) -> disk.createCopy());
+        recoveringIds.clear();
+        committedEntries.clear();
+        committedEntries.addAll(Collections.nCopies((int) disk.getLastIndex(), new LogEntry(disk.term, null)));
+    }
+
     /** Returns the hosts of the running replicas that believe that they lead. */
     public List<Host> findLeaders() {
         return replicas.values().stream()
@@ -121,8 +151,14 @@ public final class LogGroup {
         return replicas.values();
     }
 
-    Path createSnapshotDirectory() throws IOException {
-        return Files.createDirectories(directory.resolve("snapshot-" + snapshotCount++));
+    Path writeSnapshot(StateMachine.Snapshot snapshot) {
+        try {
+            Path snapshotDirectory = Files.createDirectories(directory.resolve("snapshot-" + snapshotCount++));
+            snapshot.writeTo(snapshotDirectory);
+            return snapshotDirectory;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Checks that all replicas apply the same entry at {@code index}. Returns whether this one is the first. */

@@ -91,4 +91,14 @@ final class ReplicaDisk {
     private int toOffset(long index) {
         return (int) (index - snapshot.index() - 1);
     }
+
+    /** Discards the last entry, and returns false if none follows the snapshot. */
+    boolean discardLastEntry() {
+        if (entries.isEmpty()) {
+            return false;
+        }
+        entries.removeLast();
+        commitIndex = Math.min(commitIndex, getLastIndex());
+        return true;
+    }
 }

@@ -21,7 +21,6 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a {@link LogGroup}: appends, quorum read barriers, the restart rule, applying and snapshots. */
@@ -61,6 +61,7 @@ public final class SimulatedLog implements ReplicatedLog {
     private LogPosition applied = new LogPosition(0, 0);
     private long capturedIndex;
     private long fenceTerm;
+    private ToLongFunction<byte[]> drawProposalDelayMicros = _ -> 0;
     private boolean hasBounds;
     private boolean isApplyScheduled;
     private boolean isLeadershipReported;
@@ -83,10 +84,31 @@ public final class SimulatedLog implements ReplicatedLog {
         process.scheduleTask(0, this::applyRestartRule);
     }
 
+    public StateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    /** Delays each entry by the microseconds that {@code drawDelayMicros} returns for it, as a slow proposer would. */
+    public void setProposalDelay(ToLongFunction<byte[]> drawDelayMicros) {
+        drawProposalDelayMicros = drawDelayMicros;
+    }
+
+    /** Writes a snapshot that holds every entry committed before the call. */
+    public CompletableFuture<LogBackup> createBackup() {
+        return readBarrier().thenApply(_ -> group.writeBackup(stateMachine, applied.index()));
+    }
+
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
-        return readiness.isDone() ? submitProposal(entry) : CompletableFuture.failedFuture(createUnavailable());
+        if (!readiness.isDone()) {
+            return CompletableFuture.failedFuture(createUnavailable());
+        }
+        long delayMicros = drawProposalDelayMicros.applyAsLong(entry);
+        return delayMicros == 0
+                ? submitProposal(entry)
+                : readiness.thenComposeAsync(
+                        _ -> submitProposal(entry), task -> process.scheduleTask(delayMicros, task));
     }
 
     @Override
@@ -338,15 +360,10 @@ public final class SimulatedLog implements ReplicatedLog {
         LogPosition position = applied;
         capturedIndex = position.index();
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
-        process.scheduleTask(process.getRandom().nextLong(MAX_SNAPSHOT_WRITE_MICROS), () -> {
-            try {
-                Path directory = group.createSnapshotDirectory();
-                snapshot.writeTo(directory);
-                disk.storeSnapshot(new ReplicaDisk.Snapshot(position.term(), position.index(), directory));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        process.scheduleTask(
+                process.getRandom().nextLong(MAX_SNAPSHOT_WRITE_MICROS),
+                () -> disk.storeSnapshot(
+                        new ReplicaDisk.Snapshot(position.term(), position.index(), group.writeSnapshot(snapshot))));
     }
 
     private void restoreNewerSnapshot(Coverage situation) {

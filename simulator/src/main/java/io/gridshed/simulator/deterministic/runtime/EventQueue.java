@@ -20,9 +20,10 @@ public final class EventQueue {
     }
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Thread owner = Thread.currentThread();
     private long nowMicros = START_MICROS;
     private long scheduledCount;
-    private @Nullable Throwable threadFailure;
+    private volatile @Nullable Throwable threadFailure;
 
     /** Returns the true time in epoch microseconds, which no simulated server or device can read. */
     public long getNowMicros() {
@@ -30,6 +31,12 @@ public final class EventQueue {
     }
 
     public void scheduleTask(long delayMicros, Runnable task) {
+        Thread caller = Thread.currentThread();
+        if (!caller.isVirtual() && !caller.equals(owner)) {
+            threadFailure = new IllegalStateException(
+                    "thread=" + caller.getName() + " runs outside the simulation; see docs/threads.md");
+            return;
+        }
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduledCount++, task));
     }
 
@@ -45,6 +52,12 @@ public final class EventQueue {
             }
         }
         nowMicros = endMicros;
+    }
+
+    /** Discards all scheduled tasks, and any failure. */
+    public void clearTasks() {
+        events.clear();
+        threadFailure = null;
     }
 
     void reportThreadFailure(Throwable failure) {

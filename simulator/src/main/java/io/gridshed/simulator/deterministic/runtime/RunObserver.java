@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic.runtime;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.gridshed.simulator.check.Promise;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ public final class RunObserver {
     private final EventQueue queue;
     private final @Nullable Consumer<String> traceOutput;
     private final Multiset<Coverage> coverage = EnumMultiset.create(Coverage.class);
+    private final Multiset<Promise> modelCases = EnumMultiset.create(Promise.class);
     private final Set<String> violations = new LinkedHashSet<>();
 
     public RunObserver(EventQueue queue, @Nullable Consumer<String> traceOutput) {
@@ -32,6 +34,18 @@ public final class RunObserver {
 
     public Multiset<Coverage> getCoverage() {
         return coverage;
+    }
+
+    /** Counts a comparison with the reference model, and reports it unless {@code isKept}. */
+    public void checkModelCase(Promise promise, boolean isKept, Supplier<String> describeViolation) {
+        modelCases.add(promise);
+        if (!isKept) {
+            reportViolation("Model of " + promise + ": " + describeViolation.get());
+        }
+    }
+
+    public int countModelCases(Promise promise) {
+        return modelCases.count(promise);
     }
 
     public void reportViolation(String description) {

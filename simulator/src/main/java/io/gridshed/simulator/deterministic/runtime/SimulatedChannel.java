@@ -10,18 +10,22 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Carries unary gRPC calls over the simulated network. A call that times out may still run on the server. */
+/** Carries gRPC calls over the simulated network. A call that times out may still run on the server. */
 final class SimulatedChannel extends Channel {
     private final SimulatedProcess client;
-    private final RpcEndpoint server;
+    private final RpcNetwork network;
+    private final String nodeId;
     private final long deadlineMicros;
 
-    SimulatedChannel(SimulatedProcess client, RpcEndpoint server, long deadlineMicros) {
+    SimulatedChannel(SimulatedProcess client, RpcNetwork network, String nodeId, long deadlineMicros) {
         this.client = client;
-        this.server = server;
+        this.network = network;
+        this.nodeId = nodeId;
         this.deadlineMicros = deadlineMicros;
     }
 
@@ -32,7 +36,7 @@ final class SimulatedChannel extends Channel {
 
     @Override
     public String authority() {
-        return server.process().getHost().getId();
+        return nodeId;
     }
 
     private final class ClientSide<Q, R> extends ClientCall<Q, R> {
@@ -50,19 +54,30 @@ final class SimulatedChannel extends Channel {
         public void start(Listener<R> responseListener, Metadata headers) {
             listener = responseListener;
             client.scheduleTask(
-                    deadlineMicros - client.getTrueMicros(), () -> closeCall(null, Status.DEADLINE_EXCEEDED));
+                    deadlineMicros - client.getTrueMicros(), () -> closeCall(List.of(), Status.DEADLINE_EXCEEDED));
         }
 
         @Override
-        @SuppressWarnings("unchecked") // The name of a method determines its types.
         public void sendMessage(Q request) {
+            long pauseMicros = network.drawSenderPauseMicros(requireNonNull(method.getBareMethodName()));
+            if (pauseMicros == 0) {
+                writeRequest(request);
+            } else {
+                client.scheduleTask(pauseMicros, () -> writeRequest(request));
+            }
+        }
+
+        @SuppressWarnings("unchecked") // The name of a method determines its types.
+        private void writeRequest(Q request) {
+            RpcEndpoint server = network.getEndpoint(nodeId);
             var definition = (ServerMethodDefinition<Q, R>)
-                    requireNonNull(server.service().getMethod(method.getFullMethodName()));
+                    requireNonNull(server.methods().get(method.getFullMethodName()));
             client.sendMessage(
                     server.process(),
                     () -> server.process().startThread(() -> {
-                        ServerCall.Listener<Q> handler =
-                                definition.getServerCallHandler().startCall(new ServerSide<>(this), new Metadata());
+                        ServerCall.Listener<Q> handler = definition
+                                .getServerCallHandler()
+                                .startCall(new ServerSide<>(this, server.process()), new Metadata());
                         handler.onMessage(request);
                         handler.onHalfClose();
                     }));
@@ -76,17 +91,15 @@ final class SimulatedChannel extends Channel {
 
         @Override
         public void cancel(@Nullable String message, @Nullable Throwable cause) {
-            closeCall(null, Status.CANCELLED);
+            closeCall(List.of(), Status.CANCELLED);
         }
 
-        void closeCall(@Nullable R response, Status status) {
+        void closeCall(List<R> responses, Status status) {
             Listener<R> openListener = listener;
             listener = null;
             if (openListener != null) {
                 executor.execute(() -> {
-                    if (response != null) {
-                        openListener.onMessage(response);
-                    }
+                    responses.forEach(openListener::onMessage);
                     openListener.onClose(status, new Metadata());
                 });
             }
@@ -95,9 +108,11 @@ final class SimulatedChannel extends Channel {
 
     private final class ServerSide<Q, R> extends ServerCall<Q, R> {
         private final ClientSide<Q, R> caller;
-        private @Nullable R response;
+        private final SimulatedProcess server;
+        private final List<R> responses = new ArrayList<>();
 
-        ServerSide(ClientSide<Q, R> caller) {
+        ServerSide(ClientSide<Q, R> caller, SimulatedProcess server) {
+            this.server = server;
             this.caller = caller;
         }
 
@@ -109,12 +124,12 @@ final class SimulatedChannel extends Channel {
 
         @Override
         public void sendMessage(R message) {
-            response = message;
+            responses.add(message);
         }
 
         @Override
         public void close(Status status, Metadata trailers) {
-            server.process().sendMessage(client, () -> caller.closeCall(response, status));
+            server.sendMessage(client, () -> caller.closeCall(responses, status));
         }
 
         @Override

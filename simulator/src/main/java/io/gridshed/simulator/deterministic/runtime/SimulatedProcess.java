@@ -1,6 +1,5 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.api.task.TaskThreads;
 import io.gridshed.api.task.TimedWaiter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import java.util.function.LongSupplier;
  * One run of a program on a {@link Host}: its timers, its threads and the messages addressed to it. A paused process
  * runs nothing until it resumes, and a killed one never runs again.
  */
-public final class SimulatedProcess implements TimedWaiter, TaskThreads {
+public final class SimulatedProcess implements TimedWaiter {
     private final Host host;
     /** Holds the threads. Unlike the JVM's own thread container, it lets blocked threads be collected with it. */
     private final Executor threads;
@@ -33,16 +32,15 @@ public final class SimulatedProcess implements TimedWaiter, TaskThreads {
         threads = Executors.newThreadPerTaskExecutor(getThreadFactory());
     }
 
-    @Override
     public ThreadFactory getThreadFactory() {
         return VirtualThreads.createBuilder(task -> scheduleTask(0, task))
-                .uncaughtExceptionHandler((_, failure) -> host.queue.reportThreadFailure(failure))
+                .uncaughtExceptionHandler((_, failure) -> reportFailure(failure))
                 .factory();
     }
 
-    @Override
-    public TimedWaiter getWaiter() {
-        return this;
+    /** Ends the seed with {@code failure}. */
+    public void reportFailure(Throwable failure) {
+        host.queue.reportThreadFailure(failure);
     }
 
     public Host getHost() {

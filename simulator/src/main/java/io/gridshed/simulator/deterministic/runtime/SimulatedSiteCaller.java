@@ -10,18 +10,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Sends a call to one more node of a site after each hedge delay, until one answers. So requests are duplicated. */
-public final class SimulatedSiteCaller implements SiteCaller {
+final class SimulatedSiteCaller implements SiteCaller {
+    /** Longer than that of {@link SiteClient}, which would make an outage expensive to simulate. */
+    private static final long RETRY_DELAY_MICROS = EventQueue.SECOND;
+
     private final SimulatedProcess client;
-    private final Supplier<List<RpcEndpoint>> endpoints;
+    private final RpcNetwork network;
+    private final List<String> nodeIds;
     private int preferredIndex;
 
-    /** @param endpoints returns the newest process of each node, running or not */
-    public SimulatedSiteCaller(SimulatedProcess client, Supplier<List<RpcEndpoint>> endpoints) {
+    SimulatedSiteCaller(SimulatedProcess client, RpcNetwork network, String site) {
         this.client = client;
-        this.endpoints = endpoints;
+        this.network = network;
+        nodeIds = network.listNodeIds(site);
     }
 
     @Override
@@ -43,6 +46,7 @@ public final class SimulatedSiteCaller implements SiteCaller {
         private final Function<Channel, R> request;
         private final long deadlineMicros;
         private final long hedgeDelayMicros;
+        private int attemptCount;
 
         Call(Function<Channel, R> request, long deadlineMicros, long hedgeDelayMicros) {
             this.request = request;
@@ -54,25 +58,35 @@ public final class SimulatedSiteCaller implements SiteCaller {
             if (response.isDone()) {
                 return;
             }
-            List<RpcEndpoint> nodes = endpoints.get();
-            RpcEndpoint node = nodes.get(nodeIndex);
+            int attemptNumber = ++attemptCount;
+            RpcEndpoint node = network.getEndpoint(nodeIds.get(nodeIndex));
             // An attempt that cannot arrive needs no thread.
             if (!node.process().isKilled()
                     && client.getHost().canReach(node.process().getHost())) {
-                client.startThread(() -> runAttempt(node, nodeIndex));
+                client.startThread(() -> runAttempt(nodeIndex, attemptNumber));
             }
-            client.scheduleTask(hedgeDelayMicros, () -> startAttempt((nodeIndex + 1) % nodes.size()));
+            scheduleNextAttempt(hedgeDelayMicros, nodeIndex, attemptNumber);
         }
 
-        private void runAttempt(RpcEndpoint node, int nodeIndex) {
+        private void scheduleNextAttempt(long delayMicros, int nodeIndex, int attemptNumber) {
+            client.scheduleTask(delayMicros, () -> {
+                if (attemptCount == attemptNumber) {
+                    startAttempt((nodeIndex + 1) % nodeIds.size());
+                }
+            });
+        }
+
+        private void runAttempt(int nodeIndex, int attemptNumber) {
             try {
-                if (response.complete(request.apply(new SimulatedChannel(client, node, deadlineMicros)))) {
+                if (response.complete(
+                        request.apply(new SimulatedChannel(client, network, nodeIds.get(nodeIndex), deadlineMicros)))) {
                     preferredIndex = nodeIndex;
                 }
             } catch (StatusRuntimeException e) {
                 if (!SiteClient.isRetryable(e.getStatus())) {
                     response.completeExceptionally(e);
                 }
+                scheduleNextAttempt(RETRY_DELAY_MICROS, nodeIndex, attemptNumber);
             }
         }
     }

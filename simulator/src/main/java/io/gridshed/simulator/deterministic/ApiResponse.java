@@ -1,0 +1,47 @@
+package io.gridshed.simulator.deterministic;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.Problem;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.UploadReport;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to an {@link ApiCall}: a body, or a problem. */
+record ApiResponse(String body, @Nullable Problem problem) {
+    static final ApiResponse TIMEOUT = new ApiResponse("", ProblemType.OUTCOME_UNKNOWN.createProblem("No answer"));
+
+    boolean isSuccessful() {
+        return problem == null;
+    }
+
+    /** Returns whether the request failed, and may or may not have taken effect. */
+    boolean isRetryable() {
+        return problem != null && problem.status() >= 500;
+    }
+
+    <T> T parseJson(Class<T> type) {
+        return parseDocument(body, type);
+    }
+
+    /** Returns the outcome of a file upload, whose body has one report per line. */
+    Outcome parseUploadOutcome(Class<? extends UploadReport> type) {
+        if (!isSuccessful()) {
+            return isRetryable() ? Outcome.UNKNOWN : Outcome.REFUSED;
+        }
+        return requireNonNull(
+                parseDocument(body.lines().toList().getLast(), type).outcome());
+    }
+
+    private static <T> T parseDocument(String text, Class<T> type) {
+        try {
+            return Mappers.JSON.readValue(text, type);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

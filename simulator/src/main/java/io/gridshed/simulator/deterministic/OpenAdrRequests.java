@@ -1,0 +1,114 @@
+package io.gridshed.simulator.deterministic;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.RegionViews;
+import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
+import io.gridshed.simulator.deterministic.model.Operation;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.history.OperatorRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Draws a grid operator's requests to the center's OpenADR server. */
+final class OpenAdrRequests extends RequestSource {
+    private static final String BASE_PATH = "/openadr3/3.1.0";
+    private static final String EVENT_PATH = BASE_PATH + "/events/{eventID}";
+
+    private record Event(String eventId, Instant start) {}
+
+    private final List<Event> events = new ArrayList<>();
+    private final Multiset<String> changeCounts = HashMultiset.create();
+    private @Nullable String programId;
+
+    OpenAdrRequests(Dependencies dependencies) {
+        super(dependencies);
+    }
+
+    void createProgram() {
+        operator.fetchJson(
+                CENTER,
+                ApiCall.createCall("POST", BASE_PATH + "/programs").withJson(Map.of("programName", "emergency")),
+                JsonNode.class,
+                program -> programId = program.path("id").asText());
+    }
+
+    void sendRequest() {
+        if (programId == null) {
+            return;
+        }
+        if (events.isEmpty() || random.drawBoolean(0.2)) {
+            createEvent();
+        } else if (random.drawBoolean(0.8)) {
+            changeEvent(events.getLast());
+        } else {
+            deleteEvent(events.getLast());
+        }
+    }
+
+    private void createEvent() {
+        String requestId = operator.createRequestId();
+        var event = new Event(RegionViews.deriveId("oe-", requestId), context.getNow());
+        events.add(event);
+        eventIds.add(event.eventId());
+        operator.recordPossibleChange(Description.ofEvent(OperatorRecord.SUBMIT_EVENT, event.eventId(), null));
+        operator.sendUntilAnswered(
+                CENTER,
+                ApiCall.createCall("POST", BASE_PATH + "/events").withBody(drawDocument(event)),
+                requestId,
+                _ -> {});
+    }
+
+    /** A new priority replaces the dispatch event. */
+    private void changeEvent(Event event) {
+        changeCounts.add(event.eventId());
+        model.events.addChange(event.eventId(), context.getNowMicros());
+        operator.recordPossibleChange(Description.ofEvent(
+                OperatorRecord.SUBMIT_EVENT, event.eventId() + "-" + (changeCounts.count(event.eventId()) + 1), null));
+        operator.sendOnce(
+                CENTER,
+                ApiCall.createCall("PUT", EVENT_PATH)
+                        .withParameter("eventID", event.eventId())
+                        .withBody(drawDocument(event)),
+                operator.createRequestId(),
+                response -> context.observer().countCaseIf(response.isSuccessful(), Coverage.OPENADR_EVENT_CHANGED));
+    }
+
+    private void deleteEvent(Event event) {
+        var operation = new Operation(CENTER, context.getNowMicros());
+        model.events.addCancel(operation, event.eventId(), /* coversReplacements= */ true);
+        operator.sendUntilAnswered(
+                CENTER,
+                ApiCall.createCall("DELETE", EVENT_PATH).withParameter("eventID", event.eventId()),
+                operator.createRequestId(),
+                response -> {
+                    if (response.isSuccessful()) {
+                        operation.recordResponse(
+                                context.getNowMicros(), Outcome.ACKNOWLEDGED, SimulatedCluster.REGIONS);
+                    }
+                });
+    }
+
+    private String drawDocument(Event event) {
+        return """
+                {"programID": "%s", "priority": %d, "intervalPeriod": {"start": "%s", "duration": "PT%dS"}, "intervals": [
+                {"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]},
+                {"id": 1, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]}]}""".formatted(
+                        programId,
+                        random.nextInt(49, 52),
+                        event.start(),
+                        drawDurationSeconds() / 2,
+                        drawTargetKilowatts(),
+                        drawTargetKilowatts());
+    }
+
+    /** Stays low, because OpenADR cannot confirm a target far above capacity. */
+    private long drawTargetKilowatts() {
+        return Math.round(drawTargetMegawatts() * 500);
+    }
+}

@@ -1,0 +1,267 @@
+package io.gridshed.simulator.deterministic;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import io.gridshed.api.operator.CredentialsRequest;
+import io.gridshed.api.operator.DeviceListRequest;
+import io.gridshed.api.operator.ImportReport;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
+import io.gridshed.simulator.deterministic.model.Operation;
+import io.gridshed.simulator.deterministic.model.RegistryModel;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.history.DeviceRow;
+import io.gridshed.simulator.history.HistoryTables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Draws imports, programs, moves, removals with re-enrollment, and key rotations. */
+final class RegistryRequests extends RequestSource {
+    static final String PROGRAM = "program";
+    static final String SUBSTATION = "substation";
+
+    private static final List<String> PROGRAM_NAMES = List.of("summer", "winter");
+
+    /** By device: the columns that never change. */
+    private final Map<String, Map<String, String>> fixedColumns = new HashMap<>();
+
+    /** The devices that are being removed or given a new key. */
+    private final Set<SimulatedHome> busyHomes = new HashSet<>();
+
+    private final List<Operation> imports = new ArrayList<>();
+
+    RegistryRequests(Dependencies dependencies) {
+        super(dependencies);
+    }
+
+    void enrollDevices(String region, List<SimulatedHome> regionHomes) {
+        Map<String, Map<String, String>> rows = new LinkedHashMap<>();
+        for (SimulatedHome home : regionHomes) {
+            String feeder = EventRequests.FEEDERS.get(rows.size() % EventRequests.FEEDERS.size());
+            String type = random.chooseItem(List.of(DeviceType.values())).name();
+            context.history()
+                    .appendRow(HistoryTables.DEVICES, new DeviceRow(home.deviceId, region, feeder, type, false, false));
+            fixedColumns.put(
+                    home.deviceId,
+                    Map.of(
+                            "device_id",
+                            home.deviceId,
+                            "device_type",
+                            type,
+                            "rated_kw",
+                            Integer.toString(HomeHardware.RATED_WATTS / 1000),
+                            "feeder",
+                            feeder));
+            rows.put(
+                    home.deviceId,
+                    Map.of(RegistryModel.REGION, region, RegistryModel.HOME_ID, "home-" + homes.indexOf(home) / 2));
+        }
+        importUntilCommitted(rows);
+    }
+
+    /** Imports one column for one or two devices. */
+    void updateDevices() {
+        String column = random.chooseItem(List.of(RegistryModel.HOME_ID, RegistryModel.HOME_ID, SUBSTATION, PROGRAM));
+        Map<String, Map<String, String>> rows = new LinkedHashMap<>();
+        for (SimulatedHome home : chooseHomes(homes)) {
+            String value = switch (column) {
+                case PROGRAM -> random.chooseItem(PROGRAM_NAMES);
+                case SUBSTATION -> "substation-" + imports.size();
+                default -> chooseHomeId();
+            };
+            findRegion(home)
+                    .ifPresent(region -> rows.put(
+                            home.deviceId,
+                            Map.of(RegistryModel.REGION, region, column, random.drawBoolean(0.2) ? "" : value)));
+        }
+        if (!rows.isEmpty()) {
+            importRows(
+                    rows,
+                    outcome -> context.observer()
+                            .countCaseIf(
+                                    outcome == Outcome.ACKNOWLEDGED && column.equals(RegistryModel.HOME_ID),
+                                    Coverage.HOME_CHANGED));
+        }
+    }
+
+    void changeProgram() {
+        var limits = new ProgramLimits(
+                random.nextBoolean() ? random.nextInt(1, 4) : null,
+                random.nextLong(20, 200),
+                random.nextBoolean() ? random.nextLong(60) : null,
+                null);
+        countIfAcknowledged(
+                operator.sendChange(
+                        Description.ofDevices("set_program", List.of()),
+                        CENTER,
+                        ApiCall.createCall(random.nextBoolean() ? "PUT" : "PATCH", "/v1/programs/{name}")
+                                .withParameter("name", random.chooseItem(PROGRAM_NAMES))
+                                .withJson(limits)),
+                Coverage.PROGRAM_CHANGED);
+    }
+
+    void moveDevices() {
+        var request = new MoveRequest(
+                chooseDeviceIds(homes.subList(1, homes.size()), Coverage.CURTAILED_DEVICE_MOVED),
+                random.chooseItem(SimulatedCluster.REGIONS));
+        SimulatedOperator.Change change = operator.sendChange(
+                Description.ofMove(request.deviceIds(), request.destinationRegion()),
+                CENTER,
+                ApiCall.createCall("POST", "/v1/device-moves").withJson(request));
+        request.deviceIds()
+                .forEach(deviceId -> model.registry.addWrite(
+                        change.operation, deviceId, RegistryModel.REGION, request.destinationRegion()));
+    }
+
+    /** Uses the one device that never moves, which finds its region again without an installer. */
+    void removeAndEnrollDevice() {
+        SimulatedHome home = homes.getFirst();
+        findRegion(home).ifPresent(region -> removeDevice(home, () -> enrollAgain(home, List.of(region), () -> {})));
+    }
+
+    /** A removed device gets no redirect to another region, so its credentials are installed again. */
+    void removeAndEnrollInAnyRegion() {
+        SimulatedHome home = chooseHomes(homes.subList(1, homes.size())).getFirst();
+        if (findRegion(home).isPresent() && busyHomes.add(home)) {
+            home.awaitInstaller();
+            SimulatedCluster.REGIONS.forEach(
+                    region -> operator.recordPossibleChange(Description.ofMove(List.of(home.deviceId), region)));
+            removeDevice(
+                    home,
+                    () -> enrollAgain(
+                            home, SimulatedCluster.REGIONS, () -> installCredentials(home, /* isNewUnit= */ false)));
+        }
+    }
+
+    void rotateKey() {
+        SimulatedHome home = chooseHomes(homes).getFirst();
+        if (busyHomes.add(home)) {
+            home.awaitInstaller();
+            rotateUntilAcknowledged(home);
+        }
+    }
+
+    /** Voids the imports that were still pending when the center was lost. */
+    void forgetPendingImports() {
+        imports.stream().filter(operation -> !operation.isAcknowledged()).forEach(Operation::forgetResponses);
+    }
+
+    private void rotateUntilAcknowledged(SimulatedHome home) {
+        sendDeviceRequest("rotate_keys", "/v1/key-rotations", home).addCompletionListener(response -> {
+            if (response.outcome() == Outcome.ACKNOWLEDGED) {
+                context.observer().countCase(Coverage.KEY_ROTATED);
+                operator.runLater(20 * EventQueue.SECOND, () -> installCredentials(home, random.nextBoolean()));
+            } else {
+                operator.retryLater("key rotation of " + home.deviceId, () -> rotateUntilAcknowledged(home));
+            }
+        });
+    }
+
+    private void installCredentials(SimulatedHome home, boolean isNewUnit) {
+        ApiCall call = ApiCall.createCall("POST", "/v1/credential-exports")
+                .withJson(new CredentialsRequest(null, List.of(home.deviceId)));
+        operator.sendOnce(CENTER, call, operator.createRequestId(), response -> {
+            List<String> lines = response.body().lines().toList();
+            if (lines.size() < 2) {
+                operator.retryLater("credentials of " + home.deviceId, () -> installCredentials(home, isNewUnit));
+                return;
+            }
+            List<String> fields = Splitter.on(',').splitToList(lines.getLast());
+            home.installCredentials(
+                    new DeviceCredentials(
+                            home.deviceId,
+                            HexFormat.of().parseHex(fields.get(1)),
+                            requireNonNull(cluster.getNodeLists().get(fields.getLast()))),
+                    isNewUnit);
+            busyHomes.remove(home);
+        });
+    }
+
+    private void removeDevice(SimulatedHome home, Runnable nextStep) {
+        context.observer().countCaseIf(home.isCurtailed(), Coverage.CURTAILED_DEVICE_REMOVED);
+        SimulatedOperator.Change change = sendDeviceRequest("remove_devices", "/v1/device-removals", home);
+        model.registry.addWrite(change.operation, home.deviceId, RegistryModel.REGION, "");
+        change.addCompletionListener(_ -> operator.runLater(15 * EventQueue.SECOND, nextStep));
+    }
+
+    private void enrollAgain(SimulatedHome home, List<String> regions, Runnable nextStep) {
+        importRows(Map.of(home.deviceId, Map.of(RegistryModel.REGION, random.chooseItem(regions))), outcome -> {
+            if (outcome == Outcome.ACKNOWLEDGED) {
+                context.observer().countCase(Coverage.DEVICE_ENROLLED_AGAIN);
+                nextStep.run();
+            } else {
+                operator.retryLater("enrollment of " + home.deviceId, () -> enrollAgain(home, regions, nextStep));
+            }
+        });
+    }
+
+    private SimulatedOperator.Change sendDeviceRequest(String action, String path, SimulatedHome home) {
+        List<String> deviceIds = List.of(home.deviceId);
+        return operator.sendChange(
+                Description.ofDevices(action, deviceIds),
+                CENTER,
+                ApiCall.createCall("POST", path).withJson(new DeviceListRequest(deviceIds)));
+    }
+
+    private void importUntilCommitted(Map<String, Map<String, String>> rows) {
+        String deviceId = rows.keySet().iterator().next();
+        operator.runLater(2 * EventQueue.SECOND, () -> {
+            if (cluster.readCenterState(state -> state.getDirectory().findDeviceIndex(deviceId))
+                    == DeviceIdTable.NOT_FOUND) {
+                importRows(rows, _ -> importUntilCommitted(rows));
+            }
+        });
+    }
+
+    /** An import has no idempotency key, so each attempt is an operation of its own. {@code rows} are by device. */
+    private void importRows(Map<String, Map<String, String>> rows, Consumer<Outcome> listener) {
+        var operation = new Operation(CENTER, context.getNowMicros());
+        imports.add(operation);
+        List<String> lines = new ArrayList<>();
+        rows.forEach((deviceId, columns) -> {
+            columns.forEach((column, value) -> model.registry.addWrite(operation, deviceId, column, value));
+            Map<String, String> row = new TreeMap<>(columns);
+            row.putAll(requireNonNull(fixedColumns.get(deviceId)));
+            if (lines.isEmpty()) {
+                lines.add(String.join(",", row.keySet()));
+            }
+            lines.add(String.join(",", row.values()));
+        });
+        operator.sendOnce(
+                CENTER,
+                ApiCall.createCall("POST", "/v1/devices").withBody(String.join("\n", lines)),
+                operator.createRequestId(),
+                response -> {
+                    Outcome outcome = response.parseUploadOutcome(ImportReport.class);
+                    context.observer()
+                            .writeTrace(() -> "The import of device_ids=" + rows.keySet() + " has outcome=" + outcome);
+                    operation.recordResponse(context.getNowMicros(), outcome, List.of());
+                    listener.accept(outcome);
+                });
+    }
+
+    private Optional<String> findRegion(SimulatedHome home) {
+        return cluster.readCenterState(state -> {
+            int index = state.getDirectory().findDeviceIndex(home.deviceId);
+            return index == DeviceIdTable.NOT_FOUND
+                    ? Optional.empty()
+                    : Optional.of(state.getDirectory().getRegion(index));
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package io.gridshed.simulator.deterministic;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.api.http.Exchange;
+import io.gridshed.api.http.Request;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Presents an {@link ApiCall} to a route's handler, in place of HTTP. */
+record SimulatedExchange(ApiCall call, String idempotencyKey) implements Exchange {
+    @Override
+    public @Nullable String findHeader(String name) {
+        return name.equals(Request.IDEMPOTENCY_KEY_HEADER) ? idempotencyKey : null;
+    }
+
+    @Override
+    public String getPathParameter(String name) {
+        return requireNonNull(call.parameters().get(name), name);
+    }
+
+    @Override
+    public List<String> getQueryParameters(String name) {
+        return Stream.ofNullable(call.parameters().get(name)).toList();
+    }
+
+    @Override
+    public InputStream openBody(long maxBytes) {
+        return new ByteArrayInputStream(call.body().getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void setResponseHeader(String name, String value) {}
+
+    @Override
+    public void setResponseStatus(int statusCode) {}
+}

@@ -1,0 +1,43 @@
+package io.gridshed.simulator.deterministic.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What is cancelled: a cancel is final in each region where it is in effect, also for the event's replacements. */
+public final class EventModel {
+    /** @param coversReplacements whether the request names the OpenADR event, instead of its first dispatch event */
+    private record Cancel(Operation operation, String eventId, boolean coversReplacements) {}
+
+    private final List<Cancel> cancels = new ArrayList<>();
+    private final Map<String, Long> firstChangeMicros = new HashMap<>();
+
+    public void addCancel(Operation operation, String eventId, boolean coversReplacements) {
+        cancels.add(new Cancel(operation, eventId, coversReplacements));
+    }
+
+    /** Records a change of an OpenADR event, which may replace {@code eventId} by {@code eventId-2} and so on. */
+    public void addChange(String eventId, long sentMicros) {
+        firstChangeMicros.putIfAbsent(eventId, sentMicros);
+    }
+
+    /** Returns since when the event is cancelled in {@code region}, or {@link Operation#NEVER}. */
+    long findCancelMicros(String eventId, String region) {
+        return cancels.stream()
+                .filter(cancel -> isSameEvent(
+                        cancel.eventId(),
+                        cancel.coversReplacements() ? 0 : cancel.operation().getCommittedMicros(),
+                        eventId))
+                .mapToLong(cancel -> cancel.operation().getEffectiveMicros(region))
+                .min()
+                .orElse(Operation.NEVER);
+    }
+
+    /** Returns whether a request for {@code namedEventId}, committed by {@code committedMicros}, covers {@code eventId}. */
+    boolean isSameEvent(String namedEventId, long committedMicros, String eventId) {
+        return eventId.equals(namedEventId)
+                || (eventId.startsWith(namedEventId + "-")
+                        && committedMicros <= firstChangeMicros.getOrDefault(namedEventId, 0L));
+    }
+}

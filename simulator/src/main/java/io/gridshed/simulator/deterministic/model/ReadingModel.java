@@ -1,0 +1,89 @@
+package io.gridshed.simulator.deterministic.model;
+
+import com.google.common.collect.Maps;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The devices' readings: an acknowledged one keeps its value until a correction replaces it. */
+public final class ReadingModel {
+    /** One interval of one device. */
+    public record Key(String deviceId, long startMillis) {}
+
+    /** @param eventId of the event that curtailed the device throughout the interval, or null */
+    public record Upload(
+            int wattHours,
+            long acknowledgedMicros,
+            @Nullable String eventId) {}
+
+    private static final long MAX_REPLY_DELAY_MICROS = 40_000_000;
+
+    private final RegistryModel registry;
+    private final Map<Key, Upload> uploads = new LinkedHashMap<>();
+    private final Map<Key, Register<Optional<Integer>>> corrections = new HashMap<>();
+    private final Map<String, Long> rebuildMicrosByRegion = new HashMap<>();
+
+    ReadingModel(RegistryModel registry) {
+        this.registry = registry;
+    }
+
+    public void addUpload(Key key, Upload upload) {
+        uploads.put(key, upload);
+    }
+
+    public void addCorrection(Operation operation, Key key, int wattHours) {
+        getCorrections(key).addWrite(operation, Optional.of(wattHours));
+    }
+
+    /** Records that the region's cell was lost, and that its replacement serves from {@code nowMicros}. */
+    public void addRebuild(String region, long nowMicros) {
+        rebuildMicrosByRegion.put(region, nowMicros);
+    }
+
+    /** Returns the acknowledged readings that no lost cell may have held. */
+    public Map<Key, Upload> getDurableUploads() {
+        return Maps.filterEntries(uploads, entry -> !mayBeLost(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns whether a correction of the reading was sent. */
+    public boolean mayBeReplaced(Key key) {
+        return !getCorrections(key).listWrites().isEmpty();
+    }
+
+    /** Returns whether a region may have stored the device's readings for a former owner that no longer knew it. */
+    public boolean mayBeStoredTwice(String deviceId) {
+        Set<String> regions = registry.findRegions(deviceId);
+        return regions.size() > 1 && !Collections.disjoint(regions, rebuildMicrosByRegion.keySet());
+    }
+
+    /** Returns whether a read within the closed period may return {@code wattHours}. */
+    public boolean isPossibleValue(Key key, int wattHours, long fromMicros, long toMicros) {
+        Upload upload = uploads.get(key);
+        Set<Optional<Integer>> values =
+                getCorrections(key).findCommittedValues(isStable(key.deviceId()) ? fromMicros : 0, toMicros);
+        return values.contains(Optional.of(wattHours))
+                || (values.contains(Optional.empty()) && (upload == null || upload.wattHours() == wattHours));
+    }
+
+    /** Returns whether one cell has owned the device throughout the run. */
+    boolean isStable(String deviceId) {
+        Set<String> regions = registry.findRegions(deviceId);
+        return regions.size() == 1 && Collections.disjoint(regions, rebuildMicrosByRegion.keySet());
+    }
+
+    private boolean mayBeLost(Key key, Upload upload) {
+        Set<String> regions = registry.findRegions(key.deviceId());
+        // A lost cell also knew when it owned a device that has moved.
+        long storedMicros =
+                regions.size() == 1 ? upload.acknowledgedMicros() - MAX_REPLY_DELAY_MICROS : key.startMillis() * 1000;
+        return regions.stream().anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L));
+    }
+
+    private Register<Optional<Integer>> getCorrections(Key key) {
+        return corrections.computeIfAbsent(key, _ -> new Register<>(Optional.empty()));
+    }
+}

@@ -1,0 +1,155 @@
+package io.gridshed.simulator.deterministic.model;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import io.gridshed.api.results.ResultResponses;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.simulator.check.Promise;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Which interval counts where: a version never changes, and an interval of a device counts for at most one event. */
+public final class ResultModel {
+    /** The versions of one event at the center or in one region. */
+    public record Chain(String eventId, String site) {}
+
+    private record Version(Chain chain, int number) {}
+
+    /** The intervals of the treated devices: those in the window, and those of them that count for the event. */
+    private record Content(Set<ReadingModel.Key> windowKeys, Set<ReadingModel.Key> creditedKeys) {}
+
+    private final ReadingModel readings;
+    private final ModelReport report;
+    private final Map<Version, String> hashes = new HashMap<>();
+    private final Map<Version, Long> firstReadMicros = new LinkedHashMap<>();
+    private final Map<Version, Content> contents = new HashMap<>();
+
+    ResultModel(ReadingModel readings, ModelReport report) {
+        this.readings = readings;
+        this.report = report;
+    }
+
+    /** Checks a list of all versions of {@code chain} against the lists that were read before {@code sentMicros}. */
+    public void checkVersions(
+            Chain chain, List<? extends PublishedManifest<?>> versions, long sentMicros, long nowMicros) {
+        String previousHash = "";
+        int previousNumber = 0;
+        Set<Version> listed = new HashSet<>();
+        for (PublishedManifest<?> published : versions) {
+            var version = new Version(chain, published.manifest().version());
+            listed.add(version);
+            firstReadMicros.putIfAbsent(version, nowMicros);
+            report.checkCase(
+                    Promise.P8,
+                    hashes.computeIfAbsent(version, _ -> published.hash()).equals(published.hash()),
+                    () -> version + " has two contents");
+            report.checkCase(
+                    Promise.P8,
+                    version.number() > previousNumber + 1
+                            || published.manifest().previousHash().equals(previousHash),
+                    () -> version + " does not name the hash of its predecessor");
+            previousHash = published.hash();
+            previousNumber = version.number();
+        }
+        firstReadMicros.forEach((version, readMicros) -> {
+            if (version.chain().equals(chain) && readMicros < sentMicros) {
+                report.checkCase(Promise.P8, listed.contains(version), () -> version + " has disappeared");
+            }
+        });
+    }
+
+    /** Lets the versions of a lost site disappear. Their numbers must not be used again. */
+    public void forgetVersions(String site) {
+        firstReadMicros.keySet().removeIf(version -> version.chain().site().equals(site));
+    }
+
+    public boolean hasRows(RegionalManifest manifest) {
+        return contents.containsKey(identifyVersion(manifest));
+    }
+
+    /** @param requestedMicros the version holds all that was acknowledged before this time */
+    public void checkRows(
+            RegionalManifest manifest, ResultResponses.Evidence evidence, long requestedMicros, long nowMicros) {
+        Version version = identifyVersion(manifest);
+        var content = new Content(new LinkedHashSet<>(), new LinkedHashSet<>());
+        contents.put(version, content);
+        long startMillis = manifest.parameters().windowStart().toEpochMilli();
+        long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
+        long intervalCount = (manifest.parameters().windowEnd().toEpochMilli() - startMillis) / intervalMillis;
+        for (int rowIndex = 0; rowIndex < evidence.rows().size(); rowIndex++) {
+            Participant device = evidence.rows().get(rowIndex).participant();
+            DeviceReadings inputs = evidence.readings().get(rowIndex);
+            for (int offset = 0; offset < intervalCount && device.treated(); offset++) {
+                var key = new ReadingModel.Key(device.deviceId(), startMillis + offset * intervalMillis);
+                content.windowKeys().add(key);
+                if (isExcluded(device, offset)) {
+                    continue;
+                }
+                int inputIndex = Ints.indexOf(inputs.intervalOffsets(), offset);
+                if (inputIndex >= 0) {
+                    content.creditedKeys().add(key);
+                    int wattHours = inputs.energyWh()[inputIndex];
+                    report.checkCase(
+                            Promise.P7,
+                            readings.isPossibleValue(key, wattHours, requestedMicros, nowMicros),
+                            () -> version + " has the wrong energy_wh=" + wattHours + " for " + key);
+                } else {
+                    ReadingModel.Upload upload = readings.getDurableUploads().get(key);
+                    report.checkCase(
+                            Promise.P7,
+                            upload == null
+                                    || upload.acknowledgedMicros() >= requestedMicros
+                                    || !readings.isStable(key.deviceId()),
+                            () -> version + " lacks the acknowledged reading " + key);
+                }
+            }
+        }
+    }
+
+    /** Checks the versions that are paid for, all of which were brought up to date after {@code requestedMicros}. */
+    public void checkSettlement(List<RegionalManifest> manifests, long requestedMicros) {
+        Map<ReadingModel.Key, Version> owners = new HashMap<>();
+        Map<Version, Content> settled = new LinkedHashMap<>();
+        manifests.stream()
+                .filter(this::hasRows)
+                .map(ResultModel::identifyVersion)
+                .forEach(version -> settled.put(version, requireNonNull(contents.get(version))));
+        settled.forEach((version, content) -> {
+            for (ReadingModel.Key key : content.creditedKeys()) {
+                Version other = owners.put(key, version);
+                report.checkCase(Promise.P7, other == null, () -> key + " counts in both " + other + " and " + version);
+            }
+        });
+        settled.forEach((version, content) -> {
+            for (ReadingModel.Key key : content.windowKeys()) {
+                ReadingModel.Upload upload = readings.getDurableUploads().get(key);
+                if (upload != null
+                        && version.chain().eventId().equals(upload.eventId())
+                        && upload.acknowledgedMicros() < requestedMicros
+                        && readings.isStable(key.deviceId())) {
+                    report.checkCase(
+                            Promise.P7,
+                            owners.containsKey(key),
+                            () -> key + " was curtailed throughout for " + version + ", but counts for no event");
+                }
+            }
+        });
+    }
+
+    private static boolean isExcluded(Participant device, int offset) {
+        return device.excludedIntervals().stream().anyMatch(range -> range.start() <= offset && offset < range.end());
+    }
+
+    private static Version identifyVersion(RegionalManifest manifest) {
+        return new Version(new Chain(manifest.eventId(), manifest.region()), manifest.version());
+    }
+}
