@@ -26,7 +26,7 @@ public final class ResultSummary {
     private static final double PRIOR_SKEWNESS_WEIGHT = 0.5;
 
     /** The assumed standard deviation of the shed in {@code handover_seconds}, relative to the event's mean power. */
-    private static final double HANDOVER_RELATIVE_ERROR = 0.5;
+    private static final double HANDOVER_RELATIVE_ERROR = 0.75;
 
     private final VerificationParameters parameters;
     private final Map<StratumKey, StratumStatistics> statistics = new TreeMap<>();
