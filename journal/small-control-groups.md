@@ -1,5 +1,7 @@
 # Control groups that are small or have no history
 
+This records method version 1. Version 2 replaced its [fallback](placebo-intervals.md), and its [rule for shared intervals](shared-intervals.md).
+
 ## Problem
 
 The starting rule was that a stratum with fewer than 150 reporting controls falls back to `pjm_4_of_5`. That method needs four
