@@ -20,11 +20,13 @@ public final class RegionalResultRoutes {
     static final String CHANGES_PATH = VERSIONS_PATH + "/{version}/pages/{page}/changes";
     static final String PROOF_PATH = VERSIONS_PATH + "/{version}/proof";
 
+    private static final int PRECEDING_VERSION = -1;
+
     private final Function<String, RegionResultsClient> regionClients;
 
     private final ListedHashes listedHashes;
 
-    /** The regional versions that the center has signed for. A rebuilt cell can use their numbers again. */
+    /** The regional versions that the center has signed for. A rebuilt cell may have lost them. */
     @FunctionalInterface
     public interface ListedHashes {
         /** Returns the manifest hash of a listed version, or an empty string. */
@@ -113,7 +115,7 @@ public final class RegionalResultRoutes {
     private byte[] readChanges(Request request) {
         int baseVersion = request.findIntegerQueryParameter("base_version", 0, getVersion(request))
                 .map(Long::intValue)
-                .orElseGet(() -> getVersion(request) - 1);
+                .orElse(PRECEDING_VERSION);
         return readPage(request, PageView.PAGE_VIEW_CHANGES, baseVersion);
     }
 

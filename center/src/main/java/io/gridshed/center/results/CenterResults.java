@@ -24,9 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** The result subsystem of one center node. */
 public final class CenterResults implements AutoCloseable {
@@ -80,13 +78,13 @@ public final class CenterResults implements AutoCloseable {
         return routes;
     }
 
-    /** Returns, by event, the newest version of {@code region} that the center lists. */
-    public Map<String, Integer> listRegionalVersions(String region) {
+    /** Returns, for each event, the newest version of {@code region} that the center lists. */
+    public List<RegionalManifest> listRegionalVersions(String region) {
         versions.log().awaitBarrier();
         return versions.streamNewestVersions("")
                 .flatMap(version -> version.regions().stream().map(PublishedManifest::manifest))
                 .filter(manifest -> manifest.region().equals(region))
-                .collect(Collectors.toMap(RegionalManifest::eventId, RegionalManifest::version));
+                .toList();
     }
 
     /** Returns the versions of the result of {@code eventId} that this node has applied, oldest first. */

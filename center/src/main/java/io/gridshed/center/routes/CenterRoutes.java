@@ -36,11 +36,11 @@ import io.gridshed.center.service.ExemptionService;
 import io.gridshed.center.service.ProgramService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
+import io.gridshed.core.results.RegionalManifest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -305,7 +305,7 @@ public final class CenterRoutes {
 
     /** @param listResultVersions returns, by event, a region's newest result version that the center lists */
     public static Route createRebuildRoute(
-            RegionService regions, Function<String, Map<String, Integer>> listResultVersions) {
+            RegionService regions, Function<String, List<RegionalManifest>> listResultVersions) {
         return Route.defineRoute(
                         "POST",
                         "/v1/regions/{region}/rebuild",

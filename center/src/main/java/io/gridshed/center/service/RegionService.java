@@ -10,12 +10,14 @@ import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.results.LostResults;
+import io.gridshed.core.results.RegionalManifest;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +81,10 @@ public final class RegionService {
      *
      * @param areExemptionsReconciled the caller's statement, required for a restored cell, that the center has every
      *     exemption that was made since the backup
-     * @param listedResultVersions by event, the region's newest result version at the center
+     * @param listedResults for each event, the region's newest result version at the center
      */
     public OperationResponse rebuildCell(
-            Caller caller, String region, boolean areExemptionsReconciled, Map<String, Integer> listedResultVersions) {
+            Caller caller, String region, boolean areExemptionsReconciled, List<RegionalManifest> listedResults) {
         RegionLink link = links.getLink(region);
         Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
             RegionStatus status = link.fetchStatus();
@@ -92,11 +94,12 @@ public final class RegionService {
                         "The cell of region=" + region + " comes from a backup. Add each later exemption that"
                                 + " 'gridshed exemption list' lacks, then pass --exemptions-reconciled"));
             } else if (status.getEpoch() == 0) {
-                operation
+                CellIdentity.Builder cell = operation
                         .getRebuildCellBuilder()
                         .setRegion(region)
                         .setCellId(status.getCellId())
-                        .putAllListedResultVersions(listedResultVersions);
+                        .setEarlierResults(LostResults.describeListedResults(listedResults));
+                listedResults.forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,

@@ -221,7 +221,8 @@ final class TestCenter implements Closeable {
                 "",
                 totals,
                 List.of(),
-                null);
+                /* intervals= */ null,
+                /* lostPeriod= */ null);
         var manifest = new EventManifest(
                 1, eventId, version, "", stage, "", START.plusSeconds(version), List.of(), List.of(), totals);
         PrivateKey key = context.secrets().readResultsKey();

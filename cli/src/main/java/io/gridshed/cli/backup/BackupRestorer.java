@@ -109,7 +109,7 @@ final class BackupRestorer {
         var control = new ControlStateMachine(state);
         long lastIndex =
                 loadArchive(BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL), control) + 1;
-        state.detachFromCell(lastIndex);
+        state.detachFromCell(lastIndex, manifest.startedAt().toEpochMilli());
         createLogs(region, LogKind.CONTROL, lastIndex, writeSnapshot(control));
 
         Path readings = Files.createTempDirectory(stagingDirectory, "snapshot");

@@ -90,7 +90,7 @@ public final class LocalTimes {
                 .replaceAll(match -> formatTime(Instant.parse(match.group()).atZone(getOutputZone())));
     }
 
-    static String formatTime(ZonedDateTime time) {
+    public static String formatTime(ZonedDateTime time) {
         return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.truncatedTo(ChronoUnit.SECONDS));
     }
 

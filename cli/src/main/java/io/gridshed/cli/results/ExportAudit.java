@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Audits an export with nothing but the public keys and the expected newest hash. The first defect is an {@link
@@ -35,8 +35,9 @@ import java.util.stream.IntStream;
 record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publicKeys, PrintWriter progressOutput) {
     /** Returns the newest manifest. */
     EventManifest auditExport(String expectedNewestHash) throws IOException {
+        List<Integer> numbers = listVersionNumbers(layout.directory());
         List<PublishedManifest<EventManifest>> versions =
-                readChain(layout::getVersionDirectory, listVersionNumbers(), EventManifest.class);
+                readChain(layout::getVersionDirectory, numbers.isEmpty() ? List.of(1) : numbers, EventManifest.class);
         PublishedManifest<EventManifest> newest = versions.getLast();
         if (!newest.hash().equals(expectedNewestHash)) {
             boolean isOutdated =
@@ -54,22 +55,32 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
                     region.region(),
                     readChain(
                             version -> layout.getRegionalDirectory(region.region(), version),
-                            IntStream.rangeClosed(1, region.version()).boxed().toList(),
+                            Stream.concat(
+                                            listVersionNumbers(layout.getRegionDirectory(region.region())).stream()
+                                                    .filter(number -> number < region.version()),
+                                            Stream.of(region.version()))
+                                    .toList(),
                             RegionalManifest.class));
         }
         versions.forEach(version -> checkReferences(version.manifest(), regionalChains));
 
-        GroupTotals totals = new GroupTotals();
+        GroupTotals totals = new GroupTotals(newest.manifest());
+        List<RegionalManifest> newestRegional = new ArrayList<>();
         for (RegionReference region : newest.manifest().regions()) {
             for (var published : regionalChains.getOrDefault(region.region(), List.of())) {
                 if (published.manifest().version() == region.version()) {
-                    auditRows(published.manifest(), row -> totals.addRow(region.region(), row));
+                    auditRows(published.manifest(), row -> totals.addRow(published.manifest(), row));
+                    newestRegional.add(published.manifest());
                 } else if (!scope.isNewestOnly) {
                     auditRows(published.manifest(), _ -> {});
                 }
             }
         }
-        checkTotalsFile(totals.formatCsv().lines().toList());
+        checkDerivedFile(layout.getTotalsFile(), totals.formatCsv());
+        if (Files.exists(layout.getIntervalsFile())
+                || newestRegional.stream().anyMatch(region -> region.intervals() != null)) {
+            checkDerivedFile(layout.getIntervalsFile(), IntervalTable.formatCsv(newestRegional));
+        }
         return newest.manifest();
     }
 
@@ -86,16 +97,16 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
         }
     }
 
-    /** Returns the center's versions, whose numbers have a gap after a restore. An export has at least one. */
-    private List<Integer> listVersionNumbers() throws IOException {
-        List<Integer> numbers = MoreFiles.listFiles(layout.directory()).stream()
+    /** Returns the versions in {@code directory}, which skip numbers after a restore. */
+    private static List<Integer> listVersionNumbers(Path directory) throws IOException {
+        List<Path> entries = Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.of();
+        return entries.stream()
                 .map(entry -> entry.getFileName().toString())
                 .filter(name -> name.startsWith(ExportLayout.VERSION_PREFIX))
                 .map(name -> Ints.tryParse(name.substring(ExportLayout.VERSION_PREFIX.length())))
                 .filter(Objects::nonNull)
                 .sorted()
                 .toList();
-        return numbers.isEmpty() ? List.of(1) : numbers;
     }
 
     private <M extends Manifest> List<PublishedManifest<M>> readChain(
@@ -166,15 +177,14 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
         }
     }
 
-    private void checkTotalsFile(List<String> expectedLines) throws IOException {
-        List<String> lines = new String(readFile(layout.getTotalsFile()), StandardCharsets.UTF_8)
-                .lines()
-                .toList();
+    private static void checkDerivedFile(Path file, String expectedText) throws IOException {
+        List<String> expectedLines = expectedText.lines().toList();
+        List<String> lines =
+                new String(readFile(file), StandardCharsets.UTF_8).lines().toList();
         for (int index = 0; index < Math.max(lines.size(), expectedLines.size()); index++) {
             String expected = index < expectedLines.size() ? expectedLines.get(index) : "";
             if (!expected.equals(index < lines.size() ? lines.get(index) : "")) {
-                throw new AuditFinding(
-                        layout.getTotalsFile() + ", line " + (index + 1), "the rows give '" + expected + "'");
+                throw new AuditFinding(file + ", line " + (index + 1), "the rows give '" + expected + "'");
             }
         }
     }

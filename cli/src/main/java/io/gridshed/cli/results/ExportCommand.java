@@ -7,7 +7,6 @@ import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -49,8 +48,13 @@ final class ExportCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient operatorClient) throws IOException {
         ResultsClient client = new ResultsClient(operatorClient);
-        List<ResultVersion> versions =
-                VersionHistory.fetchHistory(client, eventId).versions();
+        VersionHistory history = VersionHistory.fetchHistory(client, eventId);
+        List<ResultVersion> versions = history.versions();
+        PublishedManifest<EventManifest> newest = versions.getLast().event();
+        List<RegionalManifest> regions = versions.getLast().listRegionalManifests();
+        List<List<PublishedManifest<RegionalManifest>>> chains = versions.getLast().regions().stream()
+                .map(history::fetchRegionalChain)
+                .toList();
         try (OutputDirectory output = new OutputDirectory(outputDirectory)) {
             ExportLayout layout = new ExportLayout(output.getStagingDirectory());
             for (ResultVersion version : versions) {
@@ -58,33 +62,45 @@ final class ExportCommand extends OperatorCommand {
                         layout.getVersionDirectory(version.event().manifest().version()),
                         version.event().signed());
             }
-            GroupTotals totals = new GroupTotals();
-            for (RegionReference region : versions.getLast().event().manifest().regions()) {
-                exportRegion(client, layout, region, totals);
+            GroupTotals totals = new GroupTotals(newest.manifest());
+            for (List<PublishedManifest<RegionalManifest>> chain : chains) {
+                exportRegion(client, layout, chain, totals);
+            }
+            if (regions.stream().anyMatch(region -> region.intervals() != null)) {
+                Files.writeString(layout.getIntervalsFile(), IntervalTable.formatCsv(regions));
             }
             Files.writeString(layout.getTotalsFile(), totals.formatCsv());
             output.commitFiles();
         }
-        PublishedManifest<EventManifest> newest = versions.getLast().event();
+        regions.stream()
+                .filter(region -> region.intervals() == null)
+                .forEach(region -> getErr().printf(
+                                "region=%s has a result of method version 1, without sums per interval. 'gridshed results request %s' restates it.%n",
+                                region.region(), eventId));
         Summary summary =
                 new Summary(outputDirectory.toString(), newest.manifest().version(), newest.hash());
-        printResult(
-                summary,
-                out -> out.printf(
-                        "Exported %d versions to %s.%nNewest hash, to give to an auditor separately: %s%n",
-                        versions.size(), summary.directory, summary.newestHash));
+        printResult(summary, out -> {
+            ShowCommand.printTotals(
+                    out, newest.manifest().totals(), newest.manifest().missingRegions(), regions);
+            out.printf(
+                    "Exported %d versions to %s.%nNewest hash, to give to an auditor separately: %s%n",
+                    versions.size(), summary.directory, summary.newestHash);
+        });
         return ExitStatus.SUCCESS;
     }
 
-    private void exportRegion(ResultsClient client, ExportLayout layout, RegionReference newest, GroupTotals totals)
+    private void exportRegion(
+            ResultsClient client,
+            ExportLayout layout,
+            List<PublishedManifest<RegionalManifest>> chain,
+            GroupTotals totals)
             throws IOException {
-        for (PublishedManifest<RegionalManifest> published :
-                client.listRegionalVersions(eventId, newest.region()).subList(0, newest.version())) {
+        for (PublishedManifest<RegionalManifest> published : chain) {
             RegionalManifest manifest = published.manifest();
-            Path directory = layout.getRegionalDirectory(newest.region(), manifest.version());
+            Path directory = layout.getRegionalDirectory(manifest.region(), manifest.version());
             writeManifest(directory, published.signed());
-            if (manifest.version() == newest.version()) {
-                writePages(client, manifest, directory, row -> totals.addRow(newest.region(), row));
+            if (manifest.version() == chain.getLast().manifest().version()) {
+                writePages(client, manifest, directory, row -> totals.addRow(manifest, row));
             } else if (!scope.isNewestOnly) {
                 writePages(client, manifest, directory, _ -> {});
             }

@@ -32,8 +32,16 @@ record ExportLayout(Path directory) {
         return directory.resolve(VERSION_PREFIX + version);
     }
 
+    Path getRegionDirectory(String region) {
+        return directory.resolve("regions").resolve(region);
+    }
+
     Path getRegionalDirectory(String region, int version) {
-        return directory.resolve("regions").resolve(region).resolve(VERSION_PREFIX + version);
+        return getRegionDirectory(region).resolve(VERSION_PREFIX + version);
+    }
+
+    Path getIntervalsFile() {
+        return directory.resolve("intervals.csv");
     }
 
     Path getTotalsFile() {

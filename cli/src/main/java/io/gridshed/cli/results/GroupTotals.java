@@ -1,6 +1,10 @@
 package io.gridshed.cli.results;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowSums;
 import io.gridshed.core.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
@@ -22,33 +26,52 @@ final class GroupTotals {
             "rebound_wh",
             "gross_discharge_wh",
             "missing_interval_count");
+    private static final List<String> COVERAGE_COLUMNS = List.of("expected_interval_count", "measured_interval_count");
     private static final List<String> LEVELS = List.of("event", "region", "device_type", "feeder");
 
     private record Group(String level, String region, String name) {}
 
-    private final Map<Group, RowSums> summaries =
+    private static final class Sums {
+        final RowSums rows = new RowSums();
+        long expectedIntervalCount;
+        long measuredIntervalCount;
+    }
+
+    private final boolean hasCoverage;
+    private final Map<Group, Sums> summaries =
             new TreeMap<>(Comparator.comparingInt((Group group) -> LEVELS.indexOf(group.level))
                     .thenComparing(Group::region)
                     .thenComparing(Group::name));
 
-    void addRow(String region, ResultRow row) {
+    /** A result of method version 1 has no coverage. */
+    GroupTotals(EventManifest manifest) {
+        hasCoverage = manifest.totals().coverage() != null;
+    }
+
+    void addRow(RegionalManifest manifest, ResultRow row) {
         if (!row.participant().treated()) {
             return;
         }
+        String region = manifest.region();
         for (Group group : List.of(
                 new Group("event", "", ""),
                 new Group("region", region, ""),
                 new Group("device_type", "", row.participant().deviceType()),
                 new Group("feeder", region, row.participant().feeder()))) {
-            summaries.computeIfAbsent(group, _ -> new RowSums()).addRow(row);
+            Sums sums = summaries.computeIfAbsent(group, _ -> new Sums());
+            sums.rows.addRow(row);
+            sums.expectedIntervalCount += row.countExpectedIntervals(manifest.parameters());
+            sums.measuredIntervalCount += row.countMeasuredIntervals(manifest.parameters());
         }
     }
 
     String formatCsv() throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (CsvWriter csv = new CsvWriter(output, COLUMNS)) {
-            for (Map.Entry<Group, RowSums> entry : summaries.entrySet()) {
-                RowSums totals = entry.getValue();
+        List<String> columns =
+                hasCoverage ? ImmutableList.copyOf(Iterables.concat(COLUMNS, COVERAGE_COLUMNS)) : COLUMNS;
+        try (CsvWriter csv = new CsvWriter(output, columns)) {
+            for (Map.Entry<Group, Sums> entry : summaries.entrySet()) {
+                RowSums totals = entry.getValue().rows;
                 csv.addText(entry.getKey().level)
                         .addText(entry.getKey().region)
                         .addText(entry.getKey().name)
@@ -56,8 +79,12 @@ final class GroupTotals {
                         .addNumber(totals.getShedWh())
                         .addNumber(totals.getReboundWh())
                         .addNumber(totals.getGrossDischargeWh())
-                        .addNumber(totals.getMissingIntervalCount())
-                        .endRow();
+                        .addNumber(totals.getMissingIntervalCount());
+                if (hasCoverage) {
+                    csv.addNumber(entry.getValue().expectedIntervalCount)
+                            .addNumber(entry.getValue().measuredIntervalCount);
+                }
+                csv.endRow();
             }
         }
         return output.toString(StandardCharsets.UTF_8);

@@ -43,8 +43,9 @@ final class ProofCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient operatorClient) throws IOException {
         ResultsClient client = new ResultsClient(operatorClient);
-        ResultVersion version = VersionHistory.fetchHistory(client, eventId).getVersion(versionNumber);
-        RegionalProof regional = findProof(client, version);
+        VersionHistory history = VersionHistory.fetchHistory(client, eventId);
+        ResultVersion version = history.getVersion(versionNumber);
+        RegionalProof regional = findProof(history, version);
         printResult(new ProofDocument(version.event().signed(), regional.proof), out -> {
             out.printf(
                     "Event %s, version %d, hash %s%n",
@@ -60,7 +61,7 @@ final class ProofCommand extends OperatorCommand {
     }
 
     /** Asks each region in turn, since the device may have moved. An unreachable region matters only if none has it. */
-    private RegionalProof findProof(ResultsClient client, ResultVersion version) {
+    private RegionalProof findProof(VersionHistory history, ResultVersion version) {
         List<String> missingRegions = version.event().manifest().missingRegions();
         ProblemException failure =
                 ProblemType.NOT_FOUND.createException("device_id=%s has no row in version %d of event_id=%s%s"
@@ -71,13 +72,16 @@ final class ProofCommand extends OperatorCommand {
                                 missingRegions.isEmpty() ? "" : ", which lacks the regions " + missingRegions));
         for (PublishedManifest<RegionalManifest> regional : version.regions()) {
             try {
-                return new RegionalProof(regional.manifest(), client.readProof(regional.manifest(), deviceId));
+                return new RegionalProof(
+                        regional.manifest(), history.client().readProof(regional.manifest(), deviceId));
             } catch (ProblemException e) {
                 if (e.getProblem().status() != ProblemType.NOT_FOUND.getStatusCode()) {
                     failure = e;
                 }
             }
         }
+        // Lost rows have status 404 too, and must not be reported as a device without a row.
+        version.regions().forEach(history::fetchRegionalChain);
         throw failure;
     }
 

@@ -1,9 +1,12 @@
 package io.gridshed.cli.results;
 
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.Coverage;
+import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.ReducedHoldout;
+import io.gridshed.core.results.RegionalFigures;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.RampShed;
 import java.time.Instant;
@@ -102,6 +105,27 @@ public final class ResultText {
                     .formatted(formatKilowattHours(coverage.noMarginShedWh()), coverage.noMarginDeviceCount()));
         }
         return qualifications;
+    }
+
+    static String formatLocalTime(Instant time, RegionalFigures region) {
+        return LocalTimes.formatTime(time.atZone(region.parameters().timeZone()));
+    }
+
+    /** Returns one sentence for each region whose total lacks a part of the event. */
+    static List<String> describeLostPeriods(List<? extends RegionalFigures> regions) {
+        List<String> sentences = new ArrayList<>();
+        for (RegionalFigures region : regions) {
+            LostPeriod period = region.lostPeriod();
+            if (period != null) {
+                sentences.add(
+                        "region=%s lost the commands from %s to %s in a rebuild or restore, so any shed of that period is not credited."
+                                .formatted(
+                                        region.region(),
+                                        formatLocalTime(period.start(), region),
+                                        formatLocalTime(period.end(), region)));
+            }
+        }
+        return sentences;
     }
 
     static String formatKilowattHours(long wattHours) {

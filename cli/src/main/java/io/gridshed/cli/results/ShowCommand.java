@@ -8,16 +8,17 @@ import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.cli.operator.TextTable;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalFigures;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +26,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "show", description = "Show an event's result versions, or the newest version of every event.")
 final class ShowCommand extends OperatorCommand {
+    private static final List<String> VERSION_COLUMNS =
+            List.of("EVENT", "VERSION", "STAGE", "PUBLISHED", "SHED_KWH", "HASH", "REASON");
+    private static final List<String> FIGURE_COLUMNS = List.of(
+            "REGION", "VERSION", "METHOD", "TREATED", "CONTROLS", "SHED_KWH", "95%_MARGIN", "REBOUND_KWH", "WINDOW");
+
     @Parameters(paramLabel = "EVENT_ID", arity = "0..1")
     private @Nullable String eventId;
 
@@ -46,17 +52,19 @@ final class ShowCommand extends OperatorCommand {
         checkInput(region == null || versionNumber == null, "--region cannot be combined with --result-version");
         if (eventId == null) {
             List<ResultVersion> versions = client.listNewestVersions();
-            printResult(
-                    new ResultResponses.Versions(versions),
-                    out -> printTable(out, versions.stream().map(ResultVersion::event)));
+            printResult(new ResultResponses.Versions(versions), out -> printEventVersions(out, versions));
         } else if (region != null) {
             List<PublishedManifest<RegionalManifest>> versions = client.listRegionalVersions(eventId, region);
-            printResult(new ResultResponses.RegionalVersions(versions), out -> printTable(out, versions.stream()));
+            printResult(new ResultResponses.RegionalVersions(versions), out -> {
+                TextTable table = new TextTable(VERSION_COLUMNS);
+                versions.forEach(version -> addVersion(table, version, List.of(version.manifest())));
+                table.printTable(out);
+            });
         } else {
             VersionHistory history = VersionHistory.fetchHistory(client, eventId);
             ResultVersion version = history.getVersion(versionNumber);
             printResult(versionNumber == null ? new ResultResponses.Versions(history.versions()) : version, out -> {
-                printTable(out, history.versions().stream().map(ResultVersion::event));
+                printEventVersions(out, history.versions());
                 out.println();
                 printVersion(out, version);
             });
@@ -68,65 +76,74 @@ final class ShowCommand extends OperatorCommand {
         EventManifest manifest = version.event().manifest();
         out.printf("Event %s, version %d (%s)%n", manifest.eventId(), manifest.version(), manifest.stage());
         out.println("Hash " + version.event().hash());
-        out.println(ResultText.describeTotals(manifest.totals()));
-        if (!manifest.missingRegions().isEmpty()) {
-            out.println("MISSING REGIONS, not in the total: " + String.join(", ", manifest.missingRegions()));
+        printTotals(out, manifest.totals(), manifest.missingRegions(), version.listRegionalManifests());
+        printRegions(out, version.listRegionalManifests());
+    }
+
+    /** Prints a total with everything that it lacks. */
+    static void printTotals(
+            PrintWriter out,
+            ResultTotals totals,
+            List<String> missingRegions,
+            List<? extends RegionalFigures> regions) {
+        out.println(ResultText.describeTotals(totals));
+        if (!missingRegions.isEmpty()) {
+            out.println("MISSING REGIONS, not in the total: " + String.join(", ", missingRegions));
         }
-        String format = "%-12s %7s  %-15s %9s %9s %14s %12s %14s  %s%n";
-        out.println();
-        out.printf(
-                format,
-                "REGION",
-                "VERSION",
-                "METHOD",
-                "TREATED",
-                "CONTROLS",
-                "SHED_KWH",
-                "95%_MARGIN",
-                "REBOUND_KWH",
-                "WINDOW");
-        for (PublishedManifest<RegionalManifest> published : version.regions()) {
-            RegionalManifest regional = published.manifest();
-            out.printf(
-                    format,
+        ResultText.describeLostPeriods(regions).forEach(sentence -> out.println("INCOMPLETE: " + sentence));
+    }
+
+    static void printRegions(PrintWriter out, List<? extends RegionalFigures> regions) {
+        TextTable table = new TextTable(FIGURE_COLUMNS);
+        for (RegionalFigures regional : regions) {
+            ResultTotals totals = regional.totals();
+            table.addRow(
                     regional.region(),
-                    regional.version(),
+                    regional instanceof RegionalManifest manifest ? manifest.version() : null,
                     regional.parameters().method(),
-                    regional.totals().treatedCount(),
-                    regional.totals().controlCount(),
-                    formatKilowattHours(regional.totals().shedWh()),
-                    regional.totals().hasConfidenceInterval()
-                            ? formatKilowattHours(regional.totals().computeMarginWh())
-                            : "-",
-                    formatKilowattHours(regional.totals().reboundWh()),
-                    regional.parameters().windowStart() + " to "
-                            + regional.parameters().windowEnd()
-                            + ResultText.describeCoverage(regional.totals().coverage()));
+                    totals.treatedCount(),
+                    totals.controlCount(),
+                    formatKilowattHours(totals.shedWh()),
+                    totals.hasConfidenceInterval() ? formatKilowattHours(totals.computeMarginWh()) : null,
+                    formatKilowattHours(totals.reboundWh()),
+                    ResultText.formatLocalTime(regional.parameters().windowStart(), regional) + " to "
+                            + ResultText.formatLocalTime(regional.parameters().windowEnd(), regional)
+                            + ResultText.describeCoverage(totals.coverage()));
         }
+        out.println();
+        table.printTable(out);
         out.println();
         out.println(ResultText.PRECISION_NOTE);
     }
 
-    private static void printTable(PrintWriter out, Stream<? extends PublishedManifest<?>> versions) {
-        String format = "%-16s %7s  %-11s  %-20s %14s  %-12s  %s%n";
-        out.printf(format, "EVENT", "VERSION", "STAGE", "PUBLISHED", "SHED_KWH", "HASH", "REASON");
-        versions.forEach(published -> {
-            Manifest manifest = published.manifest();
-            String missingRegions = manifest instanceof EventManifest event
-                            && !event.missingRegions().isEmpty()
-                    ? " [missing: " + String.join(", ", event.missingRegions()) + "]"
-                    : "";
-            out.printf(
-                    format,
-                    manifest.eventId(),
-                    manifest.version(),
-                    manifest.stage(),
-                    manifest.publishedAt().truncatedTo(ChronoUnit.SECONDS),
-                    formatKilowattHours(manifest.totals().shedWh()),
-                    published.hash().substring(0, 12),
-                    manifest.reason()
-                            + missingRegions
-                            + ResultText.describeCoverage(manifest.totals().coverage()));
-        });
+    private static void printEventVersions(PrintWriter out, List<ResultVersion> versions) {
+        TextTable table = new TextTable(VERSION_COLUMNS);
+        versions.forEach(version -> addVersion(table, version.event(), version.listRegionalManifests()));
+        table.printTable(out);
+    }
+
+    /** The time is in the zone of the first of {@code regions}. */
+    private static void addVersion(TextTable table, PublishedManifest<?> published, List<RegionalManifest> regions) {
+        Manifest manifest = published.manifest();
+        List<String> missingRegions = manifest instanceof EventManifest event ? event.missingRegions() : List.of();
+        List<String> incompleteRegions = regions.stream()
+                .filter(regional -> regional.lostPeriod() != null)
+                .map(RegionalManifest::region)
+                .toList();
+        table.addRow(
+                manifest.eventId(),
+                manifest.version(),
+                manifest.stage(),
+                ResultText.formatLocalTime(manifest.publishedAt(), regions.getFirst()),
+                formatKilowattHours(manifest.totals().shedWh()),
+                published.hash().substring(0, 12),
+                manifest.reason()
+                        + describeRegions("missing", missingRegions)
+                        + describeRegions("commands lost", incompleteRegions)
+                        + ResultText.describeCoverage(manifest.totals().coverage()));
+    }
+
+    private static String describeRegions(String label, List<String> regions) {
+        return regions.isEmpty() ? "" : " [" + label + ": " + String.join(", ", regions) + "]";
     }
 }

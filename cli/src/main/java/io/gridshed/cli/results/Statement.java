@@ -1,6 +1,8 @@
 package io.gridshed.cli.results;
 
 import io.gridshed.core.results.Coverage;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultStage;
 import java.time.Instant;
 import java.util.List;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param shedWh the total of the events that start in the period
  * @param adjustmentWh the change since the previous statement in the total of earlier events
  * @param events every event of the series, each with the version that is now settled
+ * @param coverage that of {@code shedWh}; null if one of its events has method version 1
+ * @param omissions what the totals lack; null in format version 1
  */
 record Statement(
         int formatVersion,
@@ -21,7 +25,9 @@ record Statement(
         Instant periodEnd,
         long shedWh,
         long adjustmentWh,
-        List<SettledEvent> events) {
+        List<SettledEvent> events,
+        @Nullable Coverage coverage,
+        @Nullable List<Omission> omissions) {
     static final int FORMAT_VERSION = 2;
     static final String FILE_NAME = "statement.json";
 
@@ -30,6 +36,7 @@ record Statement(
      * @param previousVersion the version in the previous statement, or 0
      * @param differenceWh what this statement adds to the event's settled shed
      * @param coverage that of the settled version; null in method version 1
+     * @param regions null in format version 1
      */
     record SettledEvent(
             String eventId,
@@ -40,5 +47,52 @@ record Statement(
             ResultStage stage,
             List<String> missingRegions,
             long differenceWh,
-            @Nullable Coverage coverage) {}
+            @Nullable Coverage coverage,
+            @Nullable List<SettledRegion> regions) {
+        /** Returns the entry for the next statement if that adds nothing. */
+        SettledEvent withoutDifference() {
+            return new SettledEvent(
+                    eventId,
+                    /* inPeriod= */ false,
+                    version,
+                    version,
+                    hash,
+                    stage,
+                    missingRegions,
+                    0,
+                    coverage,
+                    regions);
+        }
+    }
+
+    /** The regional version whose rows the statements up to this one add up to. */
+    record SettledRegion(String region, int version, String hash, long shedWh) {
+        static SettledRegion fromManifest(PublishedManifest<RegionalManifest> published) {
+            RegionalManifest manifest = published.manifest();
+            return new SettledRegion(
+                    manifest.region(),
+                    manifest.version(),
+                    published.hash(),
+                    manifest.totals().shedWh());
+        }
+    }
+
+    /**
+     * @param region null if the whole event is affected
+     * @param shedWh the amount that is left out; null if it is unknown
+     */
+    record Omission(
+            String eventId,
+            @Nullable String region,
+            Cause cause,
+            @Nullable Long shedWh,
+            String detail) {}
+
+    enum Cause {
+        NO_RESULT,
+        REGION_MISSING,
+        COMMANDS_LOST,
+        ROWS_LOST,
+        SETTLED_VERSION_LOST
+    }
 }

@@ -2,14 +2,17 @@ package io.gridshed.cli.results;
 
 import static io.gridshed.api.operator.Checks.checkInput;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.core.results.EventManifest.RegionReference;
+import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,30 @@ record VersionHistory(ResultsClient client, String eventId, List<ResultVersion> 
                 index >= 0,
                 "event_id=%s has no version %d; its versions are %s".formatted(eventId, number, listNumbers()));
         return versions.get(index);
+    }
+
+    Optional<ResultVersion> findVersion(int number) {
+        return versions.stream()
+                .filter(version -> version.event().manifest().version() == number)
+                .findFirst();
+    }
+
+    /** Returns a region's versions up to {@code listed}, and fails with status 409 if the region has lost it. */
+    List<PublishedManifest<RegionalManifest>> fetchRegionalChain(PublishedManifest<RegionalManifest> listed) {
+        List<PublishedManifest<RegionalManifest>> chain =
+                client.listRegionalVersions(eventId, listed.manifest().region());
+        int index = Iterables.indexOf(chain, stored -> stored.hash().equals(listed.hash()));
+        if (index < 0) {
+            throw ProblemType.REFUSED.createException(
+                    ("region=%s has lost the rows of event_id=%s version=%d, because it was rebuilt or restored from an"
+                                    + " earlier backup. 'gridshed results show %s' still has the signed totals. The rows are only in exports and backups that were taken after that version.")
+                            .formatted(
+                                    listed.manifest().region(),
+                                    eventId,
+                                    listed.manifest().version(),
+                                    eventId));
+        }
+        return chain.subList(0, index + 1);
     }
 
     /** Returns the number of the version before {@code number}, or 0 if there is none. */

@@ -37,6 +37,7 @@ class BackupEndToEndTest {
             importDevices("early,north,battery,5\nmoved,north,battery,5\n");
             String savedHash = publishResult("saved", "north");
             publishResult("restated", "south");
+            runEvent("unpublished", "north");
             assertThat(cluster.runCli("backup create", backup).exitStatus()).isZero();
             importDevices("late,north,battery,5\n");
             cluster.runForJson("device move moved --to south");
@@ -89,6 +90,13 @@ class BackupEndToEndTest {
         assertThat(cluster.runCli("results request lost").err()).contains("lost version=1 of event_id=lost");
         assertThat(cluster.runForJson("results show lost").findValuesAsText("hash"))
                 .contains(lostHash);
+        assertThat(cluster.runForJson("results request unpublished")
+                        .at("/regions/0/manifest/version")
+                        .asInt())
+                .isGreaterThan(1_000_000);
+        assertThat(cluster.runCli("results export lost --output", directory.resolve("export-lost"))
+                        .err())
+                .contains("has lost the rows");
     }
 
     private void restoreCenter() throws IOException {
@@ -215,10 +223,14 @@ class BackupEndToEndTest {
     }
 
     private String publishResult(String eventId, String region) throws IOException {
+        runEvent(eventId, region);
+        return requestResult(eventId);
+    }
+
+    private void runEvent(String eventId, String region) throws IOException {
         cluster.runForJson(
                 "event create --target-mw 1 --duration 1h --confirm --event-id", eventId, "--region", region);
         cluster.runForJson("event cancel", eventId);
-        return requestResult(eventId);
     }
 
     private String requestResult(String eventId) throws IOException {

@@ -95,7 +95,8 @@ final class MethodVersion1Results {
                 MerkleTree.computeRoot(pageRoots).toString(),
                 result.summary().computeTotals(),
                 List.of(),
-                /* intervals= */ null);
+                /* intervals= */ null,
+                /* lostPeriod= */ null);
         appendEntry(
                 region,
                 RegionResultEntry.newBuilder()

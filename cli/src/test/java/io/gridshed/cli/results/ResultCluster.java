@@ -15,15 +15,20 @@ import io.gridshed.api.http.HttpServer;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.api.operator.EventState;
 import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.api.operator.Scope;
+import io.gridshed.api.results.ResultRequest;
+import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.ResultsClient;
 import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.results.VersionLog;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
@@ -32,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,9 +63,13 @@ final class ResultCluster implements AutoCloseable {
     private final Map<String, Closer> closersByRegion = new HashMap<>();
 
     ResultCluster(Path dataDirectory, String... regionNames) throws IOException {
+        this(dataDirectory, ZoneOffset.UTC, regionNames);
+    }
+
+    ResultCluster(Path dataDirectory, ZoneId timeZone, String... regionNames) throws IOException {
         this.dataDirectory = Files.createDirectories(dataDirectory);
         directory = ClusterDirectory.locateCluster(dataDirectory);
-        ClusterConfig config = new ClusterLayout(List.of(regionNames), ZoneOffset.UTC, 1, 1, 0, 3600)
+        ClusterConfig config = new ClusterLayout(List.of(regionNames), timeZone, 1, 1, 0, 3600)
                 .createConfigOnFreePorts()
                 .withSettings(
                         "results",
@@ -116,6 +126,18 @@ final class ResultCluster implements AutoCloseable {
             region.startEvent("E1", Duration.ofHours(2), 0, TREATED);
             region.advanceTime(Duration.ofHours(2));
             region.addReadings(readings);
+        }
+    }
+
+    /** Requests a version of {@code E1} at the region's own API, and returns the region's versions. */
+    List<PublishedManifest<RegionalManifest>> requestRegionalVersion(String region, ResultRequest request) {
+        try (OperatorClient regionClient = OperatorClient.connectToSite(directory, region)) {
+            return regionClient
+                    .sendRequest(
+                            ApiRequest.createRequest("POST", "/v1/events/E1/results/regions/{region}/versions", region)
+                                    .withJson(request),
+                            ResultResponses.RegionalVersions.class)
+                    .versions();
         }
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.cli.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.center.VersionNumbers;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.readings.ReadingBlock;
@@ -16,13 +17,18 @@ import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
+import io.gridshed.core.results.LostResults;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.verification.Verifier;
@@ -123,14 +129,19 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
 
     /** Starts an event now, and commands {@code deviceIndexes} in its first round. */
     void startEvent(String eventId, Duration length, int priority, List<Integer> deviceIndexes) {
+        Instant now = Instant.ofEpochMilli(nowMillis);
+        startEvent(eventId, now.plus(rampIn), now.plus(length), priority, deviceIndexes);
+    }
+
+    void startEvent(String eventId, Instant start, Instant end, int priority, List<Integer> deviceIndexes) {
         applyEntry(entry -> entry.setEventSpec(EventSpec.newBuilder()
                 .setEventId(eventId)
                 .setRevision(1)
                 .setTargetWatts(1000)
                 .setPriority(priority)
-                .setStartMillis(nowMillis + rampIn.toMillis())
+                .setStartMillis(start.toEpochMilli())
                 .setRampInMillis(rampIn.toMillis())
-                .setEndMillis(nowMillis + length.toMillis())));
+                .setEndMillis(end.toEpochMilli())));
         addDevices(eventId, deviceIndexes);
     }
 
@@ -154,6 +165,25 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
         applyEntry(entry -> entry.setEventSpec(state.findEvent(eventId).orElseThrow().getSpec().toBuilder()
                 .setRevision(2)
                 .setIsCancelled(true)));
+    }
+
+    /** Treats the present state as a backup that was taken now. {@link #finishRebuild} completes its restore. */
+    void detachFromCell() {
+        state.detachFromCell(state.getAppliedIndex() + 1, nowMillis);
+        applyEntry(entry -> entry.setInitializeCellId(name));
+    }
+
+    /** Applies the changes of a rebuild by a center that knows {@code eventIds} and lists {@code listedResults}. */
+    void finishRebuild(List<String> eventIds, List<RegionalManifest> listedResults) {
+        FinishRebuild.Builder finish = FinishRebuild.newBuilder();
+        EarlierResults.Builder earlier =
+                finish.getEarlierResultsBuilder().setMinVersion(VersionNumbers.computeMinVersion(nowMillis));
+        eventIds.forEach(eventId -> earlier.putListedPeriods(eventId, TimePeriod.getDefaultInstance()));
+        earlier.mergeFrom(LostResults.describeListedResults(listedResults));
+        listedResults.forEach(manifest -> finish.putListedResultVersions(manifest.eventId(), manifest.version()));
+        applyChange(change -> change.setSetEpoch(
+                SetEpoch.newBuilder().setCellId(name).setEpoch(2).setIsRebuild(true)));
+        applyChange(change -> change.setFinishRebuild(finish));
     }
 
     synchronized void advanceTime(Duration duration) {

@@ -22,7 +22,6 @@ import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,9 +44,6 @@ import java.util.stream.Stream;
  */
 final class CenterRecovery {
     static final String PRINCIPAL = "restore";
-
-    /** Counted from here, the time in seconds fits a result version until 2088. */
-    private static final Instant VERSION_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
 
     private final CenterState center;
     private final Enrollment enrollment;
@@ -98,9 +94,8 @@ final class CenterRecovery {
         skipLostResultVersions();
     }
 
-    /** The time in seconds exceeds every lost version, because an event gets far fewer than one version per second. */
     private void skipLostResultVersions() {
-        int minVersion = Math.toIntExact(Math.max(0, nowMillis / 1000 - VERSION_ORIGIN.getEpochSecond()));
+        int minVersion = VersionNumbers.computeMinVersion(nowMillis);
         for (EventRecord event : center.getEvents().listEvents()) {
             center.getEvents()
                     .putEvent(event.toBuilder().setMinResultVersion(minVersion).build());

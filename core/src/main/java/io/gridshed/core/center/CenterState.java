@@ -8,6 +8,7 @@ import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
@@ -16,9 +17,11 @@ import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.TimePeriod;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -286,17 +289,30 @@ public final class CenterState {
         policies.sendAllPolicies(region);
         enrollment.sendAllDevices(region);
         restrictions.sendAllRestrictions(region);
-        outbox.addChange(
-                region,
-                requestId,
-                RegistryChange.newBuilder()
-                        .setFinishRebuild(FinishRebuild.newBuilder()
-                                .putAllListedResultVersions(cell.getListedResultVersionsMap())
-                                .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis))));
+        FinishRebuild.Builder finish = FinishRebuild.newBuilder()
+                .putAllListedResultVersions(cell.getListedResultVersionsMap())
+                .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis));
+        if (cell.hasEarlierResults()) {
+            finish.setEarlierResults(describeEarlierResults(cell, nowMillis));
+        }
+        outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
         // After the rebuild, because a restored cell releases the devices that have left only then.
         enrollment.sendAllRedirects(region, requestId);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
+    }
+
+    /** A cut-off cell publishes versions that the center never sees, so every event of the region is included. */
+    private EarlierResults describeEarlierResults(CellIdentity cell, long nowMillis) {
+        EarlierResults.Builder results =
+                EarlierResults.newBuilder().setMinVersion(VersionNumbers.computeMinVersion(nowMillis));
+        for (EventRecord event : events.listEvents()) {
+            if (event.containsShares(cell.getRegion())) {
+                results.putListedPeriods(event.getEventId(), TimePeriod.getDefaultInstance());
+            }
+        }
+        return results.putAllListedPeriods(cell.getEarlierResults().getListedPeriodsMap())
+                .build();
     }
 
     private void recordEventDelivery(EventDelivered delivery, long nowMillis) {

@@ -2,9 +2,12 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Program;
+import java.util.List;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -59,6 +62,11 @@ public interface RegionState {
 
     /** Returns the event's newest regional result version that the center listed at the last rebuild, or 0. */
     int getListedResultVersion(String eventId);
+
+    /** Returns the default instance in a region's first cell. */
+    EarlierResults getEarlierResults();
+
+    List<LogGap> getLogGaps();
 
     void addListener(RegionListener listener);
 }

@@ -13,11 +13,13 @@ import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Rejection;
@@ -88,6 +90,16 @@ public final class RegionStateMachine implements RegionState {
      * @param logIndex above the backup's last index. The new log continues after it.
      */
     public void detachFromCell(long logIndex) {
+        detachFromCell(logIndex, getLoggedTimeMillis());
+    }
+
+    /** @param backupMillis a time up to which the backup has every entry */
+    public void detachFromCell(long logIndex, long backupMillis) {
+        data.header = data.header.toBuilder()
+                .addLogGaps(LogGap.newBuilder()
+                        .setPrecedingLogIndex(logIndex - 1)
+                        .setStartMillis(Math.max(backupMillis, getLoggedTimeMillis())))
+                .build();
         LocalAction cancel = createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup");
         clearCellIdentity();
         if (!data.events.getUnfinishedEvents().isEmpty()) {
@@ -203,6 +215,16 @@ public final class RegionStateMachine implements RegionState {
     @Override
     public int getListedResultVersion(String eventId) {
         return data.header.getListedResultVersionsOrDefault(eventId, 0);
+    }
+
+    @Override
+    public EarlierResults getEarlierResults() {
+        return data.header.getEarlierResults();
+    }
+
+    @Override
+    public List<LogGap> getLogGaps() {
+        return data.header.getLogGapsList();
     }
 
     @Override

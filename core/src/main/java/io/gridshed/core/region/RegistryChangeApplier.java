@@ -4,7 +4,10 @@ import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.LogGap;
+import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
@@ -143,12 +146,28 @@ final class RegistryChangeApplier {
         if (data.header.getIsRestored()) {
             new RestoreApplier(data, context).releaseUnconfirmedDevices();
         }
+        if (request.hasEarlierResults()) {
+            recordEarlierResults(request.getEarlierResults());
+        }
         data.header = data.header.toBuilder()
                 .clearIsRebuilding()
                 .clearIsRestored()
                 .putAllClosedEvents(request.getClosedEventsMap())
                 .putAllListedResultVersions(request.getListedResultVersionsMap())
                 .build();
+    }
+
+    private void recordEarlierResults(EarlierResults results) {
+        RegionHeader.Builder header = data.header.toBuilder().mergeEarlierResults(results);
+        if (!header.getIsRestored()) {
+            header.addLogGaps(LogGap.getDefaultInstance());
+        }
+        for (LogGap.Builder gap : header.getLogGapsBuilderList()) {
+            if (gap.getEndMillis() == 0) {
+                gap.setEndMillis(context.timeMillis());
+            }
+        }
+        data.header = header.build();
     }
 
     private ControlResult adoptDevices(AdoptDevices adoption) {

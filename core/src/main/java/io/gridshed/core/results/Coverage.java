@@ -21,7 +21,7 @@ public record Coverage(
         long estimatedShedWh,
         long noMarginShedWh,
         long noMarginDeviceCount) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0);
+    public static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0);
 
     public boolean lacksIntervals() {
         return measuredIntervalCount < expectedIntervalCount || unfinishedIntervalCount > 0;
@@ -35,7 +35,7 @@ public record Coverage(
                         .divide(BigDecimal.valueOf(expectedIntervalCount), 1, RoundingMode.DOWN);
     }
 
-    Coverage addCoverage(Coverage other) {
+    public Coverage addCoverage(Coverage other) {
         return new Coverage(
                 expectedIntervalCount + other.expectedIntervalCount,
                 measuredIntervalCount + other.measuredIntervalCount,

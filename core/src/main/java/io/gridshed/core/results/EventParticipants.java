@@ -3,12 +3,17 @@ package io.gridshed.core.results;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
+import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -35,6 +40,7 @@ public final class EventParticipants {
     private final RoaringBitmap participants;
     private final List<Command> commands = new ArrayList<>();
     private final IntervalOwnership ownership;
+    private final List<IntervalRange> creditedIntervals;
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -42,7 +48,18 @@ public final class EventParticipants {
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
+        this(event, otherEvents, registry, parameters, List.of());
+    }
+
+    /** @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals} */
+    public EventParticipants(
+            RegionEvent event,
+            List<RegionEvent> otherEvents,
+            DeviceRegistry registry,
+            VerificationParameters parameters,
+            List<IntervalRange> creditedIntervals) {
         this.event = event;
+        this.creditedIntervals = creditedIntervals;
         this.registry = registry;
         facts = parameters.resolveEventFacts();
         strata = Strata.fromDesign(event.design());
@@ -154,8 +171,20 @@ public final class EventParticipants {
                 stratum,
                 member.isTreated(),
                 history,
-                shares.excludedIntervals(),
+                member.isTreated() ? addCreditedIntervals(shares.excludedIntervals()) : shares.excludedIntervals(),
                 metering == null ? registry.getMeteringKind(deviceIndex).getExternalName() : metering,
                 shares.handoverSeconds());
+    }
+
+    private List<IntervalRange> addCreditedIntervals(List<IntervalRange> excluded) {
+        if (creditedIntervals.isEmpty()) {
+            return excluded;
+        }
+        RangeSet<Integer> union = TreeRangeSet.create();
+        Iterables.concat(excluded, creditedIntervals)
+                .forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
+        return union.asRanges().stream()
+                .map(range -> new IntervalRange(range.lowerEndpoint(), range.upperEndpoint()))
+                .toList();
     }
 }

@@ -11,7 +11,7 @@ public sealed interface Manifest permits RegionalManifest, EventManifest {
 
     String eventId();
 
-    /** Returns the number in the chain, from 1. A restore of the center leaves a gap in the center's chain. */
+    /** Returns the number in the chain, from 1. After a restore or rebuild of its site, a chain skips numbers. */
     int version();
 
     /** Returns the hash of the preceding manifest, or the empty string in the first version. */

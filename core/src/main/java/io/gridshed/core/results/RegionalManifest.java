@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version of one region's result for an event. Its rows are a pure function of the cut and the parameters.
  *
- * @param version counts from 1 without gaps
- * @param previousHash the hash of the preceding version's manifest; empty in version 1
+ * @param version see {@link Manifest#version}
+ * @param previousHash the hash of the preceding version's manifest; empty in the first version
  * @param pageCount the number of pages; page {@code n} has the rows of the {@code n}th range of device indexes
  * @param rowsRoot the Merkle root of all rows, each of which contains the hash of its readings
  * @param intervals null in format version 1
+ * @param lostPeriod null unless the totals lack a part of the event
  */
 public record RegionalManifest(
         int formatVersion,
@@ -29,8 +30,9 @@ public record RegionalManifest(
         String rowsRoot,
         ResultTotals totals,
         List<StratumSummary> strata,
-        @Nullable IntervalSeries intervals)
-        implements Manifest {
+        @Nullable IntervalSeries intervals,
+        @Nullable LostPeriod lostPeriod)
+        implements Manifest, RegionalFigures {
     /** The last entries of the region's two logs that the version takes into account. */
     public record Cut(long controlIndex, long readingsIndex) {}
 

@@ -38,4 +38,20 @@ public record ResultRow(
         // The iteration order is part of the row's hash.
         flags = Sets.immutableEnumSet(flags);
     }
+
+    /** Returns the intervals of the window that belong to this event. */
+    public int countExpectedIntervals(VerificationParameters parameters) {
+        int windowCount = parameters.countWindowIntervals();
+        return windowCount
+                - participant.excludedIntervals().stream()
+                        .mapToInt(range -> range.countIntervalsWithin(0, windowCount))
+                        .sum();
+    }
+
+    /** Returns the expected intervals that have a usable reading and a baseline. */
+    public int countMeasuredIntervals(VerificationParameters parameters) {
+        return flags.contains(ResultFlag.INSUFFICIENT_HISTORY)
+                ? 0
+                : countExpectedIntervals(parameters) - missingIntervalCount;
+    }
 }

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -90,6 +91,12 @@ public final class ResultStore implements StateMachine, RetentionPins {
     /** Returns the versions of an event, oldest first. */
     List<PublishedVersion> getVersions(String eventId) {
         return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
+    }
+
+    Optional<PublishedVersion> findVersion(String eventId, int number) {
+        return getVersions(eventId).stream()
+                .filter(version -> version.getManifest().version() == number)
+                .findFirst();
     }
 
     List<PublishedVersion> listNewestVersions() {

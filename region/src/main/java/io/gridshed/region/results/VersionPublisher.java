@@ -12,6 +12,7 @@ import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,9 +93,10 @@ final class VersionPublisher implements AutoCloseable {
                 && control.getState().isDispatchEnabled();
     }
 
-    /** Returns whether the event's next version would get a number that a previous cell has already published. */
+    /** Returns whether the center lists a version that this cell lacks, and whose chain it thus cannot continue. */
     boolean hasLostVersions(String eventId) {
-        return store.getVersions(eventId).size() < control.getState().getListedResultVersion(eventId);
+        int listedVersion = control.getState().getListedResultVersion(eventId);
+        return listedVersion > 0 && store.findVersion(eventId, listedVersion).isEmpty();
     }
 
     /**
@@ -174,7 +177,8 @@ final class VersionPublisher implements AutoCloseable {
                 .toList();
         PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
         RegionalManifest previousManifest = previous == null ? null : previous.getManifest();
-        VerificationParameters requested = createParameters(event, otherEvents, method, previousManifest);
+        LostResults lost = LostResults.findLostResults(control.getState(), this::hasLostVersions);
+        VerificationParameters requested = createParameters(event, otherEvents, lost, method, previousManifest);
         // Decided before the cut, so that a final version holds every reading that arrived in time.
         ResultStage stage = determineStage(requested, previousManifest);
 
@@ -185,8 +189,12 @@ final class VersionPublisher implements AutoCloseable {
                 .join();
         StoredReadings readings = new StoredReadings(source, attemptId, requested).limitLookBack();
         VerificationParameters parameters = readings.parameters();
-        var participants =
-                new EventParticipants(event, otherEvents, control.getState().getRegistry(), parameters);
+        var participants = new EventParticipants(
+                event,
+                otherEvents,
+                control.getState().getRegistry(),
+                parameters,
+                lost.listCreditedIntervals(parameters));
         ComputedVersion content =
                 runtime.runComputation(() -> ComputedVersion.computeVersion(participants, readings, previous, workers));
         String rowsRoot = content.computeRowsRoot();
@@ -201,7 +209,7 @@ final class VersionPublisher implements AutoCloseable {
                 Manifest.FORMAT_VERSION,
                 eventId,
                 region.name(),
-                previousManifest == null ? 1 : previousManifest.version() + 1,
+                Math.max(lost.getMinVersion(eventId), previousManifest == null ? 1 : previousManifest.version() + 1),
                 previous == null ? "" : previous.published().hash(),
                 stage,
                 describeReason(reason, previousManifest),
@@ -212,7 +220,8 @@ final class VersionPublisher implements AutoCloseable {
                 rowsRoot,
                 content.summary().computeTotals(),
                 content.summary().summarizeStrata(content.controlSums()),
-                content.summary().summarizeIntervals());
+                content.summary().summarizeIntervals(),
+                lost.findLostPeriod(event));
         return commitVersion(manifest, content.listParts(attemptId));
     }
 
@@ -248,15 +257,17 @@ final class VersionPublisher implements AutoCloseable {
     private VerificationParameters createParameters(
             RegionEvent event,
             List<RegionEvent> otherEvents,
+            LostResults lost,
             @Nullable BaselineMethod method,
             @Nullable RegionalManifest previous) {
         int intervalSeconds = source.getIntervalSeconds();
         EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
         Instant windowStart = Instant.ofEpochMilli(window.startMillis());
         LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
-        List<LocalDate> eventDays = otherEvents.stream()
-                .flatMap(other ->
-                        EventWindow.computeWindow(other, intervalSeconds).listDates(region.timeZone()).stream())
+        List<LocalDate> eventDays = Stream.concat(
+                        otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
+                        lost.streamWindows())
+                .flatMap(other -> other.listDates(region.timeZone()).stream())
                 .filter(date -> isInLookBack(date, eventDate) && !date.equals(eventDate))
                 .toList();
         BaselineMethod defaultMethod =

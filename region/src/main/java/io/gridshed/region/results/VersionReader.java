@@ -3,6 +3,7 @@ package io.gridshed.region.results;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.gridshed.api.results.ResultResponses;
 import io.gridshed.api.results.proto.ProofRequest;
 import io.gridshed.api.results.proto.ReadPageRequest;
@@ -46,9 +47,11 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
                                 .map(Explanation::readings)
                                 .toList());
             case PAGE_VIEW_CHANGES -> {
+                int baseVersion =
+                        request.getBaseVersion() < 0 ? findPrecedingNumber(request) : request.getBaseVersion();
                 VersionPage earlier = null;
-                if (request.getBaseVersion() > 0) {
-                    PublishedVersion base = getVersion(request.getEventId(), request.getBaseVersion());
+                if (baseVersion > 0) {
+                    PublishedVersion base = getVersion(request.getEventId(), baseVersion);
                     earlier = new VersionPage(base.getManifest(), base.readRows(pageIndex));
                 }
                 yield new ResultResponses.Changes(
@@ -104,22 +107,32 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
     }
 
     private PublishedVersion getVersion(String eventId, int version, String expectedHash) {
-        PublishedVersion stored = getVersion(eventId, version);
-        if (!expectedHash.isEmpty() && !expectedHash.equals(stored.published().hash())) {
+        if (!expectedHash.isEmpty()
+                && store.findVersion(eventId, version)
+                        .filter(stored -> expectedHash.equals(stored.published().hash()))
+                        .isEmpty()) {
             throw reportNotFound(
                     "The region has lost the rows of event_id=%s version=%d hash=%s: its cell was rebuilt or restored"
                             .formatted(eventId, version, expectedHash));
         }
-        return stored;
+        return getVersion(eventId, version);
     }
 
     private PublishedVersion getVersion(String eventId, int version) {
-        List<PublishedVersion> versions = store.getVersions(eventId);
-        if (version < 1 || version > versions.size()) {
-            throw reportNotFound("event_id=%s has no version=%d in this region; it has %d versions"
-                    .formatted(eventId, version, versions.size()));
-        }
-        return versions.get(version - 1);
+        return store.findVersion(eventId, version)
+                .orElseThrow(() -> reportNotFound("event_id=%s has no version=%d in this region; its versions are %s"
+                        .formatted(eventId, version, listNumbers(eventId))));
+    }
+
+    private int findPrecedingNumber(ReadPageRequest request) {
+        return listNumbers(request.getEventId()).stream()
+                .filter(number -> number < request.getVersion())
+                .reduce(0, Math::max);
+    }
+
+    private List<Integer> listNumbers(String eventId) {
+        return Lists.transform(
+                store.getVersions(eventId), version -> version.getManifest().version());
     }
 
     private static StatusRuntimeException reportNotFound(String description) {

@@ -20,6 +20,9 @@ final class ResultVersionChecker extends PromiseChecker {
     /** The reads of one listing of an event's versions lie within this time. */
     private static final long LISTING_MICROS = 5 * RunFacts.MICROS_PER_SECOND;
 
+    /** A rebuilt cell derives its version numbers from the clock, and they all exceed this. */
+    private static final int MIN_VERSION_AFTER_REBUILD = 1_000_000;
+
     private final ImmutableListMultimap<ResultVersionKey, ResultRecord> reads;
     private final Map<ResultVersionKey, Double> rowTotalsWattHours = new HashMap<>();
 
@@ -66,9 +69,18 @@ final class ResultVersionChecker extends PromiseChecker {
         List<ResultRecord> predecessor = reads.get(key.withVersion(key.version() - 1));
         checkCase(
                 predecessor.isEmpty()
-                        ? (previousHash == null) == (key.version() == 1)
+                        ? (previousHash == null ? canBeFirstVersion(key, manifest) : key.version() > 1)
                         : predecessor.getFirst().manifestHash().equals(previousHash),
                 () -> key + " has previous_manifest_hash=" + previousHash + ", which is not its predecessor's hash");
+    }
+
+    private boolean canBeFirstVersion(ResultVersionKey key, ResultRecord manifest) {
+        return key.version() == 1
+                || (manifest.region() != null
+                        && key.version() >= MIN_VERSION_AFTER_REBUILD
+                        && reads.keySet().stream()
+                                .noneMatch(other -> other.version() < key.version()
+                                        && other.withVersion(key.version()).equals(key)));
     }
 
     private void checkRowTotal(ResultVersionKey key, ResultRecord manifest) {

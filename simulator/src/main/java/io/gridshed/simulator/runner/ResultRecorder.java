@@ -90,10 +90,7 @@ final class ResultRecorder {
     }
 
     private static ResultRowRecord describeRow(RegionalManifest manifest, ResultRow row) {
-        int windowIntervalCount = manifest.parameters().countWindowIntervals();
-        int excludedIntervalCount = row.participant().excludedIntervals().stream()
-                .mapToInt(range -> range.countIntervalsWithin(0, windowIntervalCount))
-                .sum();
+
         boolean hasBaseline = !row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY);
         return new ResultRowRecord(
                 manifest.eventId(),
@@ -102,7 +99,7 @@ final class ResultRecorder {
                 row.participant().deviceId(),
                 (double) row.shedWh(),
                 hasBaseline ? row.meteredWh() : null,
-                hasBaseline ? windowIntervalCount - row.missingIntervalCount() - excludedIntervalCount : null);
+                hasBaseline ? row.countMeasuredIntervals(manifest.parameters()) : null);
     }
 
     private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {

@@ -126,6 +126,16 @@ class ResultPromisesTest {
         }
 
         @Test
+        void detectsRegionalChainThatRestartsAfterARebuild() {
+            createTwoVersions()
+                    .readManifest(200, false, "E1", "north", 1, "c", null, 1)
+                    .readManifest(201, false, "E1", "north", 200_000_000, "d", null, 1)
+                    .assertViolates(
+                            "version=200000000 of event_id=E1 at site=north has previous_manifest_hash=null",
+                            Promise.P8);
+        }
+
+        @Test
         void detectsBrokenChain() {
             createTwoVersions()
                     .readManifest(200, true, "E1", null, 3, "c", "a", 2)

@@ -1,0 +1,164 @@
+package io.gridshed.cli.results;
+
+import com.google.common.collect.Lists;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.cli.results.Statement.Cause;
+import io.gridshed.cli.results.Statement.Omission;
+import io.gridshed.cli.results.Statement.SettledEvent;
+import io.gridshed.cli.results.Statement.SettledRegion;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowChange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Brings each event of a statement from its settled version to its newest, as far as the rows exist. Not thread-safe. */
+final class EventSettler {
+    private final ResultsClient client;
+    private final StatementFiles files;
+    private final List<Omission> omissions = new ArrayList<>();
+
+    EventSettler(ResultsClient client, StatementFiles files) {
+        this.client = client;
+        this.files = files;
+    }
+
+    List<Omission> getOmissions() {
+        return omissions;
+    }
+
+    /** @param settled the event's entry in the previous statement */
+    SettledEvent settleEvent(ResultVersion version, @Nullable SettledEvent settled, boolean isInPeriod)
+            throws IOException {
+        EventManifest manifest = version.event().manifest();
+        VersionHistory history = VersionHistory.fetchHistory(client, manifest.eventId());
+        Map<String, SettledRegion> regions = new TreeMap<>();
+        if (settled != null) {
+            Optional<List<SettledRegion>> settledRegions = findSettledRegions(settled, history);
+            if (settledRegions.isEmpty()) {
+                return keepLostEvent(settled);
+            }
+            settledRegions.get().forEach(region -> regions.put(region.region(), region));
+        }
+        long previousShedWh = sumShed(regions.values());
+        var step =
+                new StatementFiles.VersionStep(settled == null ? 0 : settled.version(), manifest.version(), isInPeriod);
+        for (PublishedManifest<RegionalManifest> listed : version.regions()) {
+            String region = listed.manifest().region();
+            settleRegion(step, history, listed, regions.get(region)).ifPresent(added -> regions.put(region, added));
+            reportOmissions(listed.manifest(), regions.get(region));
+        }
+        for (String region : manifest.missingRegions()) {
+            omissions.add(new Omission(
+                    manifest.eventId(),
+                    region,
+                    Cause.REGION_MISSING,
+                    null,
+                    "region=" + region + " has no result yet."));
+        }
+        return new SettledEvent(
+                manifest.eventId(),
+                isInPeriod,
+                step.previousVersion(),
+                manifest.version(),
+                version.event().hash(),
+                manifest.stage(),
+                manifest.missingRegions(),
+                sumShed(regions.values()) - previousShedWh,
+                manifest.totals().coverage(),
+                List.copyOf(regions.values()));
+    }
+
+    /** Keeps what was paid for an event whose settled version the center has lost. */
+    SettledEvent keepLostEvent(SettledEvent settled) {
+        omissions.add(new Omission(
+                settled.eventId(),
+                null,
+                Cause.SETTLED_VERSION_LOST,
+                null,
+                "this cluster lacks version=%d, which the previous statement lists. That version stays settled."
+                        .formatted(settled.version())));
+        return settled.withoutDifference();
+    }
+
+    void reportMissingResult(String eventId) {
+        omissions.add(new Omission(
+                eventId,
+                null,
+                Cause.NO_RESULT,
+                null,
+                "it has no result yet. A later statement with --previous adds it as an adjustment."));
+    }
+
+    private static Optional<List<SettledRegion>> findSettledRegions(SettledEvent settled, VersionHistory history) {
+        Optional<ResultVersion> version = history.findVersion(settled.version());
+        Checks.checkInput(
+                version.isEmpty() || version.get().event().hash().equals(settled.hash()),
+                "Version %d of event_id=%s does not have the hash that the previous statement lists"
+                        .formatted(settled.version(), settled.eventId()));
+        return Optional.ofNullable(settled.regions())
+                .or(() -> version.map(found -> Lists.transform(found.regions(), SettledRegion::fromManifest)));
+    }
+
+    /** Adds the changes from {@code base} to the newest version that the center has listed and the region still stores. */
+    private Optional<SettledRegion> settleRegion(
+            StatementFiles.VersionStep step,
+            VersionHistory history,
+            PublishedManifest<RegionalManifest> listed,
+            @Nullable SettledRegion base)
+            throws IOException {
+        int baseVersion = base == null ? 0 : base.version();
+        if (listed.manifest().version() <= baseVersion) {
+            return Optional.empty();
+        }
+        List<PublishedManifest<RegionalManifest>> stored =
+                client.listRegionalVersions(history.eventId(), listed.manifest().region());
+        List<String> storedHashes = Lists.transform(stored, PublishedManifest::hash);
+        PublishedManifest<RegionalManifest> target = history.versions().reversed().stream()
+                .filter(version -> version.event().manifest().version() <= step.version())
+                .flatMap(version -> version.regions().stream())
+                .filter(regional -> storedHashes.contains(regional.hash())
+                        && regional.manifest().version() > baseVersion)
+                .findFirst()
+                .orElse(null);
+        if (target == null || (base != null && !storedHashes.contains(base.hash()))) {
+            return Optional.empty();
+        }
+        Iterator<RowChange> changes =
+                client.streamChanges(target.manifest(), baseVersion).iterator();
+        while (changes.hasNext()) {
+            files.addChange(step, target.manifest(), changes.next());
+        }
+        return Optional.of(SettledRegion.fromManifest(target));
+    }
+
+    private void reportOmissions(RegionalManifest listed, @Nullable SettledRegion settled) {
+        for (String detail : ResultText.describeLostPeriods(List.of(listed))) {
+            omissions.add(new Omission(listed.eventId(), listed.region(), Cause.COMMANDS_LOST, null, detail));
+        }
+        if (settled == null || settled.version() < listed.version()) {
+            long omittedWh = listed.totals().shedWh() - (settled == null ? 0 : settled.shedWh());
+            omissions.add(new Omission(
+                    listed.eventId(),
+                    listed.region(),
+                    Cause.ROWS_LOST,
+                    omittedWh,
+                    "region=%s lost result rows in a rebuild or restore, so %s kWh of its version=%d cannot be assigned to homes."
+                            .formatted(listed.region(), ResultText.formatKilowattHours(omittedWh), listed.version())));
+        }
+    }
+
+    private static long sumShed(Collection<SettledRegion> regions) {
+        return regions.stream().mapToLong(SettledRegion::shedWh).sum();
+    }
+}

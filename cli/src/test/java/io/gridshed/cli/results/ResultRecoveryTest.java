@@ -1,0 +1,212 @@
+package io.gridshed.cli.results;
+
+import static io.gridshed.cli.results.SimulatedRegion.START;
+import static io.gridshed.cli.results.SimulatedRegion.TREATED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.collect.ObjectArrays;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.cli.results.SimulatedRegion.Kind;
+import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.cli.results.Statement.Cause;
+import io.gridshed.cli.results.Statement.Omission;
+import io.gridshed.core.center.VersionNumbers;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Results of a rebuilt or restored region. A backup is a new region that repeats the first steps of the lost one. */
+class ResultRecoveryTest {
+    private static final int DEVICE = TREATED.getFirst();
+    private static final long HOURLY_SHED_WH = 500L * TREATED.size();
+
+    @TempDir
+    private Path directory;
+
+    private ResultCluster cluster;
+    private SimulatedRegion north;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new ResultCluster(directory.resolve("cluster"), "north");
+        north = cluster.regions.getFirst();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void skipsVersionNumbersThatOnlyTheLostCellKnew() throws IOException {
+        ResultVersion listed = publishFirstVersion();
+        restoreFirstVersion(listed);
+
+        ResultVersion restated = publishCorrection(100);
+
+        RegionalManifest manifest = restated.listRegionalManifests().getFirst();
+        assertThat(manifest.version()).isEqualTo(VersionNumbers.computeMinVersion(north.getRegionTimeMillis()));
+        assertThat(manifest.previousHash())
+                .isEqualTo(listed.regions().getFirst().hash());
+        assertThat(cluster.runResultsCommand("diff", "E1").getSuccessfulOutput())
+                .containsOnlyOnce("readings_corrected");
+        Path export = directory.resolve("export");
+        cluster.runResultsCommand("export", "E1", "--output", export).getSuccessfulOutput();
+        assertThat(CommandOutput.runCommand(
+                                "results",
+                                "audit",
+                                export,
+                                "--newest-hash",
+                                restated.event().hash(),
+                                "--public-key",
+                                cluster.directory.getSecrets().getResultsPublicKeyFile())
+                        .getSuccessfulOutput())
+                .startsWith("PASSED");
+    }
+
+    @Test
+    void creditsARestartedEventFromTheRebuildAndNamesTheLostPeriod() throws IOException {
+        north = cluster.rebuildRegion(north);
+        north.advanceTime(Duration.ofHours(1));
+        north.finishRebuild(List.of("E1"), List.of());
+        north.startEvent("E1", START, START.plus(Duration.ofHours(2)), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(ResultCluster.createReadings());
+
+        assertThat(cluster.runResultsCommand("request", "E1").getSuccessfulOutput())
+                .contains("Shed 4.000 kWh", "lost the commands from 2026-08-14T16:00:00Z to 2026-08-14T17:00:00Z");
+        assertThat(createStatement("2026-08-01", "2026-09-01").omissions())
+                .extracting(Omission::cause)
+                .contains(Cause.COMMANDS_LOST);
+    }
+
+    @Test
+    void excludesTheIntervalThatALostEventCreditedAfterTheBackup() throws IOException {
+        north.startEvent("E1", Duration.ofMinutes(61), 0, TREATED);
+        north.advanceTime(Duration.ofMinutes(62));
+        north.startEvent("E2", Duration.ofMinutes(58), 0, TREATED);
+        north.advanceTime(Duration.ofMinutes(58));
+        north.addReadings(ResultCluster.createReadings());
+        ResultVersion lost = cluster.client.requestVersion("E2");
+        north = cluster.rebuildRegion(north);
+        north.startEvent("E1", Duration.ofMinutes(61), 0, TREATED);
+        north.advanceTime(Duration.ofMinutes(62));
+        north.detachFromCell();
+        north.advanceTime(Duration.ofHours(2));
+        north.finishRebuild(List.of("E1", "E2"), lost.listRegionalManifests());
+        north.addReadings(ResultCluster.createReadings());
+
+        ResultVersion restored = cluster.client.requestVersion("E1");
+
+        assertThat(lost.event().manifest().totals().shedWh()).isEqualTo(HOURLY_SHED_WH);
+        assertThat(restored.event().manifest().totals().shedWh()).isEqualTo(HOURLY_SHED_WH);
+        assertThat(restored.listRegionalManifests().getFirst().lostPeriod()).isNull();
+    }
+
+    @Test
+    void keepsTheDayOfALostEventOutOfLaterBaselines() throws IOException {
+        ResultVersion lost = publishFirstVersion();
+        north = cluster.rebuildRegion(north);
+        north.advanceTime(Duration.ofDays(3));
+        north.finishRebuild(List.of("E1"), lost.listRegionalManifests());
+        north.startEvent("E2", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+
+        RegionalManifest later =
+                cluster.client.requestVersion("E2").listRegionalManifests().getFirst();
+
+        assertThat(later.parameters().eventDays()).containsExactly(LocalDate.of(2026, 8, 14));
+        assertThat(later.version()).isEqualTo(1);
+    }
+
+    @Test
+    void settlesTheOtherEventsAndNamesTheLostRows() throws IOException {
+        ResultVersion lost = publishFirstVersion();
+        north = cluster.rebuildRegion(north);
+        north.finishRebuild(List.of("E1"), lost.listRegionalManifests());
+        north.startEvent("E2", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(ResultCluster.createReadings());
+        cluster.client.requestVersion("E2");
+
+        Statement statement = createStatement("2026-08-01", "2026-08-20");
+        CommandOutput export = cluster.runResultsCommand("export", "E1", "--output", directory.resolve("export"));
+
+        assertThat(statement.shedWh()).isEqualTo(HOURLY_SHED_WH);
+        assertThat(statement.omissions())
+                .extracting(Omission::eventId, Omission::region, Omission::cause, Omission::shedWh)
+                .containsExactly(tuple("E1", "north", Cause.ROWS_LOST, 2 * HOURLY_SHED_WH));
+        assertThat(export.exitStatus()).isEqualTo(1);
+        assertThat(export.err()).startsWith("gridshed: region=north has lost the rows of event_id=E1 version=1");
+        assertThat(directory.resolve("export")).doesNotExist();
+        assertThat(cluster.runResultsCommand("proof", "E1", "north" + DEVICE).err())
+                .isEqualTo(export.err());
+    }
+
+    @Test
+    void settlesTheNewestVersionThatTheBackupHas() throws IOException {
+        publishFirstVersion();
+        restoreFirstVersion(publishCorrection(100));
+
+        Statement statement = createStatement("2026-08-01", "2026-08-20");
+
+        assertThat(statement.shedWh()).isEqualTo(2 * HOURLY_SHED_WH);
+        assertThat(statement.omissions())
+                .extracting(Omission::cause, Omission::shedWh)
+                .containsExactly(tuple(Cause.ROWS_LOST, -100L));
+    }
+
+    @Test
+    void keepsAVersionThatWasSettledBeforeItWasLost() throws IOException {
+        publishFirstVersion();
+        ResultVersion settled = publishCorrection(100);
+        createStatement("2026-08-01", "2026-08-20");
+        String previous = "--previous=" + directory.resolve("2026-08-20");
+        restoreFirstVersion(settled);
+
+        Statement afterRegionLoss = createStatement("2026-08-20", "2026-08-21", previous);
+        cluster.close();
+        cluster = new ResultCluster(directory.resolve("empty"), "north");
+        Statement afterCenterLoss = createStatement("2026-08-20", "2026-08-22", previous);
+
+        assertThat(afterRegionLoss.adjustmentWh()).isZero();
+        assertThat(afterRegionLoss.omissions()).isEmpty();
+        assertThat(afterCenterLoss.events()).isEqualTo(afterRegionLoss.events());
+        assertThat(afterCenterLoss.omissions()).extracting(Omission::cause).containsExactly(Cause.SETTLED_VERSION_LOST);
+    }
+
+    private ResultVersion publishFirstVersion() {
+        cluster.runEvent(ResultCluster.createReadings());
+        return cluster.client.requestVersion("E1");
+    }
+
+    private ResultVersion publishCorrection(int addedWh) {
+        int eventWh = ResultCluster.computeUsualWattHours(DEVICE) * 6 / 5 - 500;
+        north.addReadings(List.of(new Reading(DEVICE, 1, eventWh + addedWh, Kind.CORRECTION)));
+        return cluster.client.requestVersion("E1");
+    }
+
+    private void restoreFirstVersion(ResultVersion listed) throws IOException {
+        north = cluster.rebuildRegion(north);
+        publishFirstVersion();
+        north.detachFromCell();
+        north.finishRebuild(List.of("E1"), listed.listRegionalManifests());
+    }
+
+    private Statement createStatement(String start, String end, String... options) throws IOException {
+        Object[] arguments = {"statement", "--json", "--from", start, "--to", end, "--output", directory.resolve(end)};
+        return Mappers.JSON.readValue(
+                cluster.runResultsCommand(ObjectArrays.concat(arguments, options, Object.class))
+                        .getSuccessfulOutput(),
+                Statement.class);
+    }
+}

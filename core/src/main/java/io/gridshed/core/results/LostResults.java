@@ -1,0 +1,121 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EarlierResults;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.LogGap;
+import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.VerificationParameters;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rebuilt or restored cell knows of the commands and results that were lost with its predecessors.
+ *
+ * @param creditedPeriods the windows and ramps of the versions that the center lists and that the cell lacks
+ */
+public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePeriod> creditedPeriods) {
+    /** @param isVersionLost tests, by event, whether the cell lacks the version that the center lists */
+    public static LostResults findLostResults(RegionState state, Predicate<String> isVersionLost) {
+        EarlierResults earlier = state.getEarlierResults();
+        return new LostResults(
+                earlier,
+                state.getLogGaps(),
+                List.copyOf(Maps.filterKeys(earlier.getListedPeriodsMap(), isVersionLost::test)
+                        .values()));
+    }
+
+    /** Returns what a rebuild tells the new cell about {@code listedResults}. */
+    public static EarlierResults describeListedResults(List<RegionalManifest> listedResults) {
+        EarlierResults.Builder results = EarlierResults.newBuilder();
+        for (RegionalManifest manifest : listedResults) {
+            VerificationParameters parameters = manifest.parameters();
+            IntervalRange measured = parameters.computeMeasuredRange();
+            TimePeriod.Builder period = TimePeriod.newBuilder();
+            if (manifest.totals().treatedCount() > 0) {
+                period.setStartMillis(parameters
+                                .computeIntervalStart(measured.start())
+                                .toEpochMilli())
+                        .setEndMillis(parameters
+                                .computeIntervalStart(measured.end() - parameters.countReboundIntervals())
+                                .toEpochMilli());
+            }
+            results.putListedPeriods(manifest.eventId(), period.build());
+        }
+        return results.build();
+    }
+
+    /** Returns the lowest version number that no previous cell can have used for {@code eventId}. */
+    public int getMinVersion(String eventId) {
+        return earlier.containsListedPeriods(eventId) ? earlier.getMinVersion() : 1;
+    }
+
+    /**
+     * Returns the intervals that a lost version may have credited on the basis of commands that this cell lacks. It cannot
+     * have credited one that ended after the rebuild.
+     */
+    public List<IntervalRange> listCreditedIntervals(VerificationParameters parameters) {
+        IntervalRange measured = parameters.computeMeasuredRange();
+        List<IntervalRange> intervals = new ArrayList<>();
+        for (LogGap gap : gaps) {
+            for (TimePeriod period : creditedPeriods) {
+                Instant start = Instant.ofEpochMilli(Math.max(period.getStartMillis(), gap.getStartMillis()));
+                Instant end = Instant.ofEpochMilli(Math.min(period.getEndMillis(), gap.getEndMillis()));
+                if (start.isBefore(end)) {
+                    intervals.add(new IntervalRange(
+                            Math.max(measured.start(), parameters.computeIntervalOffset(start)),
+                            Math.min(measured.end(), parameters.computeIntervalOffset(end))));
+                }
+            }
+        }
+        intervals.removeIf(range -> range.countIntervals() <= 0);
+        return intervals;
+    }
+
+    /** Streams the windows of the lost versions, whose days must not serve as baseline days. */
+    public Stream<EventWindow> streamWindows() {
+        return creditedPeriods.stream()
+                .map(period -> new EventWindow(
+                        period.getStartMillis(),
+                        period.getStartMillis(),
+                        period.getEndMillis(),
+                        period.getEndMillis()));
+    }
+
+    /** Returns the part of the event's planned period whose commands are lost, or null if there is none. */
+    public @Nullable LostPeriod findLostPeriod(RegionEvent event) {
+        if (!earlier.containsListedPeriods(event.getEventId())) {
+            return null;
+        }
+        RangeSet<Instant> lost = TreeRangeSet.create();
+        for (LogGap gap : gaps) {
+            List<EventRevision> kept = event.revisions().stream()
+                    .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex())
+                    .toList();
+            if (kept.isEmpty() || kept.getLast().phase() == EventPhase.EVENT_PHASE_RUNNING) {
+                // A restore cancels a running event at the last logged time, which may precede the gap.
+                long startMillis = Math.max(
+                        event.getSpec().getStartMillis(),
+                        kept.isEmpty() ? gap.getStartMillis() : event.getCancelMillis());
+                long endMillis = Math.min(event.getSpec().getEndMillis(), gap.getEndMillis());
+                if (startMillis < endMillis) {
+                    lost.add(Range.closedOpen(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis)));
+                }
+            }
+        }
+        return lost.isEmpty()
+                ? null
+                : new LostPeriod(lost.span().lowerEndpoint(), lost.span().upperEndpoint());
+    }
+}
