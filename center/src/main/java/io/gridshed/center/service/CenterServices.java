@@ -28,7 +28,7 @@ public record CenterServices(
             NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         return new CenterServices(
                 new EventService(context.config(), settings, replica, links),
-                new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica, links),
+                new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica),
                 new DeviceImporter(context, settings, replica),
                 new ExemptionService(settings, replica),
                 new ExemptionImporter(context.config(), settings, replica),

@@ -11,7 +11,6 @@ import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
@@ -31,20 +30,13 @@ public final class DeviceService {
     private final byte[] deviceSecret;
     private final CenterSettings settings;
     private final CenterReplica replica;
-    private final RegionLinks links;
     private final RequestRunner runner;
 
-    public DeviceService(
-            ClusterConfig config,
-            byte[] deviceSecret,
-            CenterSettings settings,
-            CenterReplica replica,
-            RegionLinks links) {
+    public DeviceService(ClusterConfig config, byte[] deviceSecret, CenterSettings settings, CenterReplica replica) {
         this.config = config;
         this.deviceSecret = deviceSecret;
         this.settings = settings;
         this.replica = replica;
-        this.links = links;
         runner = new RequestRunner(replica);
     }
 

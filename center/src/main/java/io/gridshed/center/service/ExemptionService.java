@@ -15,12 +15,10 @@ import java.util.stream.Stream;
 /** Adds and removes exemptions and operator opt-outs. */
 public final class ExemptionService {
     private final CenterSettings settings;
-    private final CenterReplica replica;
     private final RequestRunner runner;
 
     public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
-        this.replica = replica;
         runner = new RequestRunner(replica);
     }
 

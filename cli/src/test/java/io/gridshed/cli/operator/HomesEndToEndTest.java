@@ -124,9 +124,16 @@ class HomesEndToEndTest {
     @Test
     void loadsAMedicalListAndProtectsAHomeThatEnrollsLater() throws IOException {
         enrollDevices("m1,north,thermostat,3,h10\nm2,north,battery,5,h12");
-        Path file = writeFile(
-                "\uFEFFMedical Baseline list;;;\n\nDevice ID;Home ID;Reason;Expires\n"
-                        + ";h10;oxygen;12/31/2090\n;h11;dialysis;06/07/2090\nm2;;ventilator;\nm4;;pump;never\n;h13;lapsed;01/31/2020\n");
+        Path file = writeFile("""
+                \uFEFFMedical Baseline list;;;
+
+                Device ID;Home ID;Reason;Expires
+                ;h10;oxygen;12/31/2090
+                ;h11;dialysis;06/07/2090
+                m2;;ventilator;
+                m4;;pump;never
+                ;h13;lapsed;01/31/2020
+                """);
 
         JsonNode report = cluster.runForJson("exemption import", file);
         assertThat(report.get("new_count").asInt()).isEqualTo(4);
