@@ -9,6 +9,19 @@ export function createAddress(pageName, parameters = {}) {
   return `#${pageName}${query.size > 0 ? `?${query}` : ""}`;
 }
 
+/**
+ * Opens `address`, and loads its page anew if it is open already.
+ *
+ * @param {string} address
+ */
+export function openAddress(address) {
+  if (location.hash === address) {
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  } else {
+    location.assign(address);
+  }
+}
+
 /** @param {string} address */
 export function parseAddress(address) {
   const [pageName, ...query] = address.slice(1).split("?");

@@ -125,6 +125,9 @@ export function openChangeDialog(context, change, onBack) {
     }
     await submission.sendRequest();
     hasSent = true;
+    if (!submission.response && !submission.isUnknown) {
+      submissions.delete(intent);
+    }
   };
 
   /** Runs before each rendering, because the notice may also learn the outcome. */

@@ -19,6 +19,12 @@ export class Monitor {
   #onChange;
   /** @type {Map<string, { resource: Resource<LiveEvent>, listedMillis: number }>} */
   #events = new Map();
+  /**
+   * Includes the events that only a page holds, so that the page and the top bar never disagree once one is live.
+   *
+   * @type {Map<string, WeakRef<Resource<LiveEvent>>>}
+   */
+  #resources = new Map();
   /** @type {Api.ClusterHealth | undefined} */
   #previousHealth;
 
@@ -60,7 +66,7 @@ export class Monitor {
   }
 
   /**
-   * Returns the polled resource of a live event, or else a new one that the caller must refresh.
+   * Returns the event's one resource. Unless the event is live, the caller must refresh it.
    *
    * @param {string} eventId
    * @returns {Resource<LiveEvent>}
@@ -74,7 +80,10 @@ export class Monitor {
       history.mergeRounds(status.regions);
       return { status, history };
     };
-    return this.#events.get(eventId)?.resource ?? new Resource(fetchEvent, LIVE_INTERVAL_MILLIS, this.#onChange);
+    const resource =
+      this.#resources.get(eventId)?.deref() ?? new Resource(fetchEvent, LIVE_INTERVAL_MILLIS, this.#onChange);
+    this.#resources.set(eventId, new WeakRef(resource));
+    return resource;
   }
 
   /**

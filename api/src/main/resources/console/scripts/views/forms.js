@@ -1,7 +1,7 @@
 /** @file Labelled form controls, and readers of their values. */
 
 import { html } from "../core/dom.js";
-import { createAddress } from "../core/navigation.js";
+import { createAddress, openAddress } from "../core/navigation.js";
 
 /** @import { Attributes, Child } from "../core/dom.js" */
 
@@ -84,8 +84,7 @@ export function renderForm(className, onSubmit, content) {
 export function renderSearchForm(label, input, buttonLabel, pageName, parameters) {
   return renderForm(
     "inline-form",
-    (values) =>
-      location.assign(createAddress(pageName, { ...parameters, [input.name]: values.getText(input.name) ?? "" })),
+    (values) => openAddress(createAddress(pageName, { ...parameters, [input.name]: values.getText(input.name) ?? "" })),
     [renderField(label, input), html.button(buttonLabel)],
   );
 }

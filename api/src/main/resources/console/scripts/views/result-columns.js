@@ -29,12 +29,17 @@ export function createVersionColumns(context) {
           renderBadge("critical", `Lacks ${manifest.missing_regions.join(", ")}`),
       ],
     ],
-    ["Shed (kWh)", ({ manifest }) => formatKilowattHours(manifest.totals.shed_wh), "number"],
-    ["95% interval (kWh)", ({ manifest }) => formatInterval(manifest.totals), "number"],
+    [
+      "Shed (kWh), 95% interval",
+      ({ manifest: { totals } }) => [formatKilowattHours(totals.shed_wh), html.small(formatInterval(totals))],
+      "number",
+    ],
     ["Coverage", ({ manifest }) => describeCoverage(manifest.totals).map((text) => html.small(text)), "wrap"],
     ["Devices", ({ manifest }) => formatNumber(manifest.totals.treated_count), "number"],
-    ["Published", ({ manifest }) => context.timeZone.formatDateTime(manifest.published_at)],
-    ["Hash", ({ hash }) => renderHash(hash)],
+    [
+      "Published, hash",
+      ({ manifest, hash }) => [context.timeZone.formatDateTime(manifest.published_at), html.small(renderHash(hash))],
+    ],
   ];
 }
 

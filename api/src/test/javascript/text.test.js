@@ -1,0 +1,35 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { localizeMessage } from "../../main/resources/console/scripts/core/api-messages.js";
+import { formatSum } from "../../main/resources/console/scripts/core/format.js";
+import { TimeZone } from "../../main/resources/console/scripts/core/time-zone.js";
+import { formatCsvLine } from "../../main/resources/console/scripts/model/result-rows.js";
+
+test("never counts an unknown term of a sum as 0", () => {
+  assert.deepEqual(
+    [
+      [2, 3],
+      [0, 0],
+      [2, undefined],
+      [0, undefined],
+    ].map(formatSum),
+    ["5", "0", "≥ 2", "–"],
+  );
+});
+
+test("writes formulas as text, and negative numbers as numbers", () => {
+  assert.equal(formatCsvLine(["=1+1", "'@a", "-5", -5, 'a,"b"', undefined]), `'=1+1,''@a,'-5,-5,"a,""b""",\n`);
+});
+
+for (const [message, expected] of /** @type {const} */ ([
+  [
+    "start=2027-07-01T22:00:00.500Z is 59 minutes in the past.",
+    "The start 2027-07-01 17:00:00 CDT is 59 minutes in the past.",
+  ],
+  ["target_mw=9000.000 is too high. To proceed, send a new request.", "The target of 9,000 MW is too high."],
+  ["No enrolled device has scope.feeders=[f1, f2]", "No enrolled device has feeders f1, f2"],
+])) {
+  test(`rewrites '${message}' for a form`, () => {
+    assert.equal(localizeMessage(message, new TimeZone("America/Chicago")), expected);
+  });
+}

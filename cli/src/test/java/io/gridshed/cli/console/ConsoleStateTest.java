@@ -1,0 +1,515 @@
+package io.gridshed.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.Closer;
+import com.microsoft.playwright.Route;
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.AmendRequest;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.MoveRequest;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.http.PageRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks in Chromium that the console states nothing false after outages, lost responses and concurrent changes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleStateTest {
+    private final Closer closer = Closer.create();
+    private ConsoleCluster cluster;
+    private Chromium chromium;
+    private ConsoleTab tab;
+
+    @BeforeAll
+    void startClusterAndBrowser(@TempDir Path directory) throws IOException {
+        chromium = new Chromium();
+        closer.register(chromium::close);
+        cluster = closer.register(new ConsoleCluster(directory));
+        cluster.startServers();
+        cluster.startFleet(List.of(), "");
+        startEvent("settled");
+        cluster.center.cancelEvent(createKey(), "settled", CancelRequest.IMMEDIATE);
+        cluster.runCli("results request settled");
+    }
+
+    @BeforeEach
+    void openCenterTab() {
+        tab = signIn("center");
+    }
+
+    @AfterEach
+    void endFaultsAndEvents() throws Exception {
+        cluster.resumeSites();
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+        tab.close();
+    }
+
+    @AfterAll
+    void stopClusterAndBrowser() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void showsAPausedRegionAsUnknownLeftOutAndPendingUntilItResumes() throws Exception {
+        DeviceDetails device = startEvent("paused");
+        tab.openPage("event?event=paused");
+        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.center.getEventStatus("paused").regions().getLast().rounds().size() >= 3);
+        cluster.pauseSite("south");
+        try (ConsoleTab home = signIn("center")) {
+            home.clickLink("Exemptions");
+            home.clickButton("Add exemption…");
+            home.fillField("Home IDs", device.homeId());
+            home.fillField("Reason", "dialysis");
+            home.clickButton("Review");
+            home.clickButton("Exempt");
+            var creation = CompletableFuture.runAsync(() -> createEvent("partial"));
+            tab.awaitText(".verdict", "Total unknown");
+ tab.awaitCount("path.partial[d*=L]", 1);
+            tab.clickButton("Cancel event…");
+            tab.awaitText("dialog", "Homes to release≥ ", "its homes are unknown");
+            tab.clickButton("Cancel event");
+            tab.awaitText(".notice", "Pending in south");
+            home.awaitText("tr:has-text('dialysis')", "Pending in south");
+            creation.join();
+            tab.clickLink("Events");
+            tab.awaitText("tr:has-text('Peak paused')", "Cancel pending");
+            tab.awaitText("tr:has-text('Peak partial')", "Region south left out");
+
+            cluster.resumeSites();
+            tab.awaitText(".notice", "Cancel of paused: acknowledged. In effect in north, south.");
+            home.searchSection("Exemptions", "dialysis");
+            home.awaitText("tr:has-text('dialysis')", "In force");
+        }
+        tab.openPage("event?event=paused");
+        tab.awaitText(".verdict", "Cancelled", "the release");
+        assertThat(tab.page.locator("path.partial").getAttribute("d")).contains("L");
+        tab.openPage("event?event=partial");
+        tab.awaitText("[aria-label='Regions of the event'] tr:has-text('south')", "Left out");
+    }
+
+    @Test
+    void followsALostRegionalCancelAndNamesItAsTheCauseOfTheShortfall() {
+        startEvent("local");
+        try (ConsoleTab south = signIn("south")) {
+            south.openPage("event?event=local");
+            south.dropNextResponse("**/cancel");
+            south.page.route("**/v1/local-actions?*", Route::abort);
+            south.clickButton("Cancel event…");
+            south.clickButton("Cancel event");
+            south.awaitText(".notice", "outcome unknown");
+            south.clickButton("Back");
+            south.page.unrouteAll();
+            south.awaitText(".notice", "Cancel of local: acknowledged");
+        }
+        tab.openPage("event?event=local");
+        tab.editResponses("**/v1/events/local?*", status -> reportShed(status, 0.01));
+        tab.awaitText(".verdict", "MW was cancelled locally in south");
+        assertThat(tab.page.locator(".verdict").textContent()).doesNotContain("Capacity");
+        tab.awaitText("h2:has-text('Peak local')", "Region south cancelled locally");
+    }
+
+    @Test
+    void createsOneEventWhenTheOperatorRepeatsADispatchWhoseResponseWasLost() {
+        tab.dropNextResponse("**/v1/events");
+        tab.page.route("**/v1/audit?*", Route::abort);
+        previewEvent("lost");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitText("dialog", "outcome unknown");
+        tab.clickButton("Back");
+        tab.page.unrouteAll();
+        tab.awaitText(".notice", "New event: acknowledged");
+
+        previewEvent("lost");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("lost")).hasSize(1);
+
+        previewEvent("lost");
+        tab.clickButton("Create event…");
+        assertThat(tab.confirmDialog()).contains("the same target and scope are already dispatched");
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("lost")).hasSize(2);
+    }
+
+    @Test
+    void givesAnOldPreviewItsWholeDuration() {
+        tab.editResponses("**/v1/event-previews", preview -> List.of("start", "end", "hard_end")
+                .forEach(field -> preview.put(field, Instant.parse(preview.get(field).asText()).minusSeconds(1200).toString())));
+        previewEvent("old");
+        tab.clickButton("Create event…");
+        String confirmation = tab.confirmDialog();
+        tab.awaitCount(".verdict", 1);
+
+        EventSummary event = listEventsNamed("old").getFirst();
+        assertThat(Duration.between(event.start(), event.end())).isCloseTo(Duration.ofHours(1), Duration.ofMinutes(1));
+        assertThat(confirmation).contains(formatTime(event.hardEnd()));
+    }
+
+    @Test
+    void showsAColleaguesTargetBeforeItSendsAnAmendment() {
+        startEvent("shared");
+        tab.openPage("event?event=shared");
+        tab.awaitText("h1", "Event shared");
+        tab.clickButton("Amend…");
+        tab.fillField("Restore window", "3");
+        cluster.center.amendEvent(createKey(), "shared", new AmendRequest(0.07, null, null, null));
+        tab.awaitValue("Target", "0.07");
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "now 0.07 MW");
+        cluster.center.amendEvent(createKey(), "shared", new AmendRequest(0.08, null, null, null));
+        tab.clickButton("Amend event");
+        tab.awaitText("dialog", "Nothing was sent", "now 0.08 MW");
+        assertThat(getEvent("shared").restoreWindowS()).isEqualTo(7200);
+
+        tab.clickButton("Amend event");
+        tab.awaitText(".notice", "acknowledged");
+        assertThat(getEvent("shared")).returns(0.08, EventSummary::targetMw).returns(180L, EventSummary::restoreWindowS);
+    }
+
+    @Test
+    void keepsTheInputAndReportsErrorsInTheUnitsAndZoneOfTheForm() {
+        previewEvent("scheduled");
+        tab.fillField("Duration", "99999999999999999999");
+        assertThat(tab.findField("Duration").evaluate("input => input.validationMessage")).asString().contains("10080");
+        tab.fillField("Duration", "60");
+        tab.fillField("Start", "2020-07-01T17:00");
+        tab.clickButton("Preview");
+        tab.awaitText("main .callout", "The end 2020-07-01 18:00:00 CDT must be after");
+        tab.fillField("Start", "2090-07-01T17:00");
+        tab.clickButton("Preview");
+        tab.clickButton("Create event…");
+        tab.clickButton("Back");
+        tab.awaitValue("Start", "2090-07-01T17:00");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+
+        tab.clickButton("Amend…");
+        tab.fillField("End", "2090-07-01T16:00");
+        tab.clickButton("Review");
+        tab.awaitText("dialog", "The end (2090-07-01 16:00:00 CDT) must be after the start (2090-07-01 17:00:00 CDT)");
+        tab.inspectPage("amend-error");
+        tab.fillField("Start", "2090-07-01T15:00");
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "Amend event");
+        tab.clickButton("Back");
+        tab.awaitValue("End", "2090-07-01T16:00");
+        tab.clickButton("Review");
+        tab.clickButton("Amend event");
+        tab.awaitText(".event-summary", "Start2090-07-01 15:00:00 CDT", "End2090-07-01 16:00:00 CDT");
+
+        tab.clickLink("Exemptions");
+        tab.clickButton("Add exemption…");
+        tab.fillField("Device IDs", "mistyped");
+        tab.fillField("Reason", "ventilator");
+        tab.clickButton("Review");
+        tab.clickButton("Exempt");
+        tab.awaitText("dialog", "did not take effect");
+        tab.page.keyboard().press("Escape");
+        tab.awaitValue("Reason", "ventilator");
+    }
+
+    @Test
+    void showsARunningEventInABrowserWhoseClockIsSixHoursSlow() {
+        createEvent("clock");
+        tab.page.clock().setSystemTime(Instant.now().minus(Duration.ofHours(6)).toString());
+        tab.page.reload();
+
+        assertThat(Instant.parse((String) tab.page.evaluate("new Date().toISOString()"))).isBefore(Instant.now().minus(Duration.ofHours(5)));
+        tab.awaitCount("section:has(h2:has-text('Peak clock')) .event-summary :text-matches('· in (1 h|5[89] min)$')", 1);
+    }
+
+    @Test
+    void offersTheRegionsConsolesAtOnceWhileTheCenterIsPaused() throws Exception {
+        cluster.pauseSite("center");
+        tab.clickButton("Stop all…");
+        tab.clickButton("Stop all events");
+
+        assertThat(tab.page.locator("dialog a").allTextContents()).contains("Console of north", "Console of south");
+        tab.awaitText("dialog", "stop each region at its own console", "No answer from center-1", "Sending…");
+        tab.inspectPage("stop-all-unanswered");
+        cluster.resumeSites();
+        tab.awaitText(".notice", "Cancel of all events");
+    }
+
+    @Test
+    void showsAlarmsAndEstimatedPowerAndAmendsTheLimitOnCommandedLoad() {
+        startEvent("alarm");
+        tab.editResponses("**/v1/events/alarm?*", status -> {
+            reportShed(status, 0.04);
+            status.put("estimated_mw", 0.015);
+            for (ObjectNode part : List.of(status, status.withObject("/regions/1"))) {
+                part.put("shortfall_mw", 0.02).putArray("alarms").add("command_limit");
+            }
+        });
+        tab.openPage("event?event=alarm");
+        tab.awaitText("header", "Below target · alarm");
+        tab.awaitText("main", "Alarm in south: commanded load is at its limit", "withholds 0.020 MW", "0.015 estimated");
+        tab.inspectPage("alarm");
+        tab.clickButton("Amend…");
+        tab.fillField("Limit", "400");
+        tab.clickButton("Review");
+        tab.clickButton("Amend event");
+        tab.awaitText(".notice", "acknowledged");
+        assertThat(cluster.center.getEventStatus("alarm").commandLimitPercent()).isEqualTo(400);
+    }
+
+    @Test
+    void findsAHomeAndFollowsItsDeviceThroughACancelRampAndAMove() {
+        DeviceDetails device = startEvent("ramp");
+        tab.searchSection("Devices", device.homeId());
+        DeviceDetails.Curtailment curtailment = device.live().curtailment();
+        assertThat(curtailment.until()).isAfterOrEqualTo(getEvent("ramp").end());
+        tab.awaitText("tr:has-text('" + device.deviceId() + "')", "Curtailed", curtailment.action(), "Peak ramp");
+        tab.inspectPage("home");
+        tab.clickLink(device.deviceId());
+        tab.awaitText("main", "Until" + formatTime(curtailment.until()), "MeteringMetered");
+
+        cluster.center.cancelEvent(createKey(), "ramp", new CancelRequest(7200L, null));
+        tab.awaitText("main", "Curtailed, in a cancel ramp");
+        tab.clickLink("Peak ramp");
+        tab.awaitText(".verdict", "Cancel ramp", "Every device returns within");
+        tab.clickLink("Events");
+        tab.awaitText("tr:has-text('Peak ramp')", "Cancel ramp");
+
+        cluster.center.moveDevices(createKey(), new MoveRequest(List.of(device.deviceId()), "north"));
+        tab.searchSection("Devices", device.deviceId());
+        tab.awaitText("main", "Regionnorth", "Normal operation");
+        tab.awaitText("[aria-label=Commands]", "Curtail", "ramp");
+    }
+
+    @Test
+    void showsADeviceAsCurtailedInTheRestoreWindowOnlyUntilItsOwnEnd() {
+        DeviceDetails device = startEvent("restore");
+        cluster.center.amendEvent(createKey(), "restore", new AmendRequest(null, Instant.now().plusSeconds(3), null, null));
+        tab.searchSection("Devices", device.deviceId());
+        tab.awaitText("main", "Curtailed, in the restore window");
+
+        // After the device's end, its desired state is still the expired curtailment.
+        tab.editResponses("**/v1/devices/*", details -> details.withObject("/live").put("is_curtailment", true).remove("curtailment"));
+        tab.awaitText("main", "StateNormal operation");
+    }
+
+    @Test
+    void listsARegionsOwnExemptionsAndFindsWhoRemovedOneOrCreatedAnUnnamedEvent() throws IOException {
+        String northHomeId = exemptHome("north");
+        String southHomeId = exemptHome("south");
+        try (ConsoleTab south = signIn("south")) {
+            south.clickLink("Exemptions");
+            south.awaitText("main table", "Home " + southHomeId);
+            south.awaitCount("a:text-is('" + northHomeId + "')", 0);
+            removeExemption(south, southHomeId);
+            south.clickLink("Audit log");
+            south.awaitText("tr:has-text('Remove restrictions')", "Home " + southHomeId);
+        }
+        removeExemption(tab, northHomeId);
+        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.runCli("audit list --search", southHomeId).contains("remove_exemption"));
+        for (String homeId : List.of(southHomeId, northHomeId)) {
+            tab.searchSection("Audit log", homeId);
+            tab.awaitCount("tbody tr", 2);
+            tab.awaitText("tbody tr:first-child", "admin", "Remove exemption", "Home " + homeId);
+        }
+        assertThat(tab.downloadLines("Download CSV")).hasSize(3).last().asString().contains("remove_exemption", northHomeId);
+        tab.clickLink(northHomeId);
+        tab.awaitText("h1", "Home " + northHomeId);
+
+        String eventId = cluster.center.createEvent(createKey(), EventRequest.createRequest(null, null, 0.01, Instant.now().plusSeconds(600))).event().eventId();
+        tab.searchSection("Audit log", eventId);
+        tab.awaitCount("tbody tr", 1);
+        tab.awaitText("tbody", "admin", "Create event");
+        tab.clickLink(eventId);
+        tab.awaitText("h1", "Event " + eventId);
+    }
+
+    @Test
+    void exportsEachVersionSortsDifferencesAndExplainsAnOldSharedProof(@TempDir Path exportDirectory) throws IOException {
+        tab.clickLink("Results");
+        String start = formatTime(getEvent("settled").start());
+        tab.awaitText("tr:has-text('Peak settled')", start);
+        await().atMost(ConsoleCluster.TIMEOUT).until(() -> Mappers.JSON.readTree(cluster.runCli("results request settled --json")).findValue("version").asInt() > 1);
+        cluster.runCli("results export settled --output", exportDirectory.resolve("export"));
+        // The last column of the CLI's export is the row's hash.
+        List<String> expectedRows = new ArrayList<>();
+        for (String region : List.of("north", "south")) {
+            Files.readAllLines(exportDirectory.resolve("export/regions/" + region + "/version-1/rows.csv")).stream().skip(1)
+                    .forEach(row -> expectedRows.add("settled,Peak settled,%s,1,%s,%s".formatted(start.substring(0, 10), region, row.substring(0, row.lastIndexOf(',')))));
+        }
+        tab.openPage("result?event=settled&version=1");
+        List<String> lines = tab.downloadLines("Download CSV");
+        assertThat(lines.getFirst()).startsWith("event_id,event_name,event_date,version,region,device_id,");
+        assertThat(lines.subList(1, lines.size())).hasSizeGreaterThan(25).isEqualTo(expectedRows);
+
+        tab.editResponses("**/proof?*", ConsoleStateTest::shareFirstInterval);
+        tab.editResponses("**/settled/results", versions -> versions.findParents("window_end").forEach(parameters -> ((ObjectNode) parameters)
+                .put("window_end", Instant.parse(parameters.get("window_start").asText()).plusSeconds(15).toString())));
+        tab.page.locator("[aria-label='Device rows'] a").first().click();
+        tab.awaitText("[aria-label=Readings] tbody tr:first-child", "Not credited to this event");
+        tab.awaitText("main", "Version 1 is superseded by version", "Sum of the intervals85.0 Wh");
+        assertThat(tab.page.locator("[aria-label=Readings] td:nth-child(5)").allTextContents()).containsExactly("–", "40.0", "45.0");
+
+        tab.editResponses("**/changes?*", page -> page.withObject("/changes/%d/before".formatted(page.get("changes").size() - 1)).put("shed_wh", 777_000));
+        tab.openPage("result?event=settled&version=2");
+        tab.awaitText("[aria-label='Device rows'] tbody tr:first-child", "777,000");
+        tab.awaitText("main", "Result of Peak settled", start, "of intervals measured", "Shed in ramps");
+        assertThat(tab.downloadLines("Download CSV")).hasSameSizeAs(lines).last().asString().contains(",2,south,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "viewer, Overview|Events|Devices|Results|Audit log, ''",
+        "dispatcher, Overview|Events|Devices|Exemptions|Results|Audit log, Update result…",
+        "call_center, Overview|Events|Devices|Exemptions|Results|Audit log, ''",
+        "settlement, Overview|Events|Devices|Results, Download CSV|Update result…"
+    })
+    void offersARoleOnlyPagesThatWork(String role, String expectedSections, String expectedResultActions) throws IOException {
+        try (ConsoleTab roleTab = signInWithRole(role)) {
+            List<String> forbiddenUrls = new ArrayList<>();
+            roleTab.page.onResponse(response -> {
+                if (response.status() == 403) {
+                    forbiddenUrls.add(response.url());
+                }
+            });
+            roleTab.awaitText("nav", "Overview");
+            List<String> sections = roleTab.page.locator("nav a").allTextContents();
+            assertThat(String.join("|", sections)).isEqualTo(expectedSections);
+            for (String address : List.of("events", "devices", "exemptions", "results", "audit", "faulty-meters",
+                    "device?device=" + cluster.findDeviceId(_ -> true), "result?event=settled")) {
+                roleTab.openPage(address);
+                roleTab.awaitCount("main[data-key='#" + address + "']:not(:has-text('Loading…'))", 1);
+                roleTab.awaitCount("main .callout.critical", 0);
+            }
+            assertThat(String.join("|", roleTab.page.locator(".page-header button").allTextContents())).isEqualTo(expectedResultActions);
+            assertThat(forbiddenUrls).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesTheSignInOfARoleWithoutPages() throws IOException {
+        try (ConsoleTab roleTab = signInWithRole("metrics")) {
+            roleTab.awaitText("main.sign-in", "The role metrics cannot use the console");
+        }
+    }
+
+    @Test
+    void listsAndExportsDevicesAndShowsFaultyMeters() throws IOException {
+        tab.clickLink("Devices");
+        tab.awaitCount("tbody tr", 50);
+        assertThat(tab.downloadLines("Download CSV")).hasSize(cluster.population.getDeviceCount() + 1);
+        tab.editResponses("**/v1/faulty-meters?*south", page -> page.withArray("items").addObject().put("device_id", "stuck").put("diagnosis", "constant").put("is_disqualified", true));
+        tab.clickLink("Faulty meters");
+        tab.awaitText("tr:has-text('stuck')", "Constant readings", "Yes");
+    }
+
+    private ConsoleTab signIn(String site) {
+        ConsoleTab siteTab = chromium.openTab(cluster.getConsoleUrl(site)).signIn(cluster.directory.getSecrets().readAdministratorToken());
+        siteTab.awaitText("h1", "Overview");
+        return siteTab;
+    }
+
+    private ConsoleTab signInWithRole(String role) throws IOException {
+        JsonNode token = Mappers.JSON.readTree(cluster.runCli("token create --json --role", role, role));
+        return chromium.openTab(cluster.getConsoleUrl("center")).signIn(token.get("token").asText());
+    }
+
+    private void previewEvent(String name) {
+        tab.clickLink("Events");
+        tab.clickLink("New event");
+        tab.fillField("Name", name);
+        tab.fillField("Target (MW)", "0.02");
+        tab.clickButton("Preview");
+    }
+
+    private void createEvent(String eventId) {
+        var request = new EventRequest(eventId, "Peak " + eventId, null, 0.06, null, null, 3600L, 7200L, null, null, true);
+        assertThat(cluster.center.createEvent(createKey(), request).outcome()).isIn(Outcome.ACKNOWLEDGED, Outcome.PENDING);
+    }
+
+    /** Creates an event, and returns the device of south's first round that is curtailed the longest. */
+    private DeviceDetails startEvent(String eventId) {
+        createEvent(eventId);
+        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.center.getEventStatus(eventId).regions().stream().allMatch(region -> region.confirmedCount() > 0));
+        List<String> deviceIds = new ArrayList<>();
+        try {
+            cluster.center.readRoundDevices(eventId, "south", 1, (deviceId, _) -> deviceIds.add(deviceId));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return deviceIds.stream().map(cluster.center::getDevice).filter(device -> device.live().curtailment() != null)
+                .max(Comparator.comparing(device -> device.live().curtailment().until())).orElseThrow();
+    }
+
+    private String exemptHome(String region) {
+        String homeId = cluster.center.getDevice(cluster.findDeviceId(device -> cluster.population.getRegion(device).equals(region))).homeId();
+        cluster.center.addExemption(createKey(), new ExemptionRequest(null, null, List.of(homeId), "oxygen", null, null));
+        return homeId;
+    }
+
+    private static void removeExemption(ConsoleTab siteTab, String homeId) {
+        siteTab.searchSection("Exemptions", homeId);
+        siteTab.awaitCount("main[data-key*=search] tbody tr", 1);
+        siteTab.clickButton("Remove…");
+        siteTab.clickButton("Remove");
+        siteTab.awaitText(".notice", "acknowledged");
+    }
+
+    /** Replaces the noisy measurement of a small event with an exact one. */
+    private static void reportShed(ObjectNode status, double measuredMw) {
+        status.put("measured_mw", measuredMw);
+        status.get("regions").forEach(region -> ((ObjectNode) region).put("measured_mw", measuredMw / 2).put("margin_mw", 0).put("settling_mw", 0));
+    }
+
+    /** Gives the device a shed of 49, 40 and 45 Wh, of which the first belongs to another event. */
+    private static void shareFirstInterval(ObjectNode proof) {
+        proof.putArray("baseline_wh").add(100).add(100).add(100);
+        ObjectNode readings = proof.withObject("/readings");
+        readings.putArray("interval_offsets").add(0).add(1).add(2);
+        readings.putArray("energy_wh").add(51).add(60).add(55);
+        readings.putArray("flags").add(1).add(1).add(1);
+        proof.withObject("/row").put("shed_wh", 85).withObject("/participant").put("treated", true).putArray("excluded_intervals").addObject().put("start", 0).put("end", 1);
+    }
+
+    private List<EventSummary> listEventsNamed(String name) {
+        return cluster.center.listEvents(new PageRequest(null, 1000)).items().stream().filter(event -> name.equals(event.name())).toList();
+    }
+
+    private EventSummary getEvent(String eventId) {
+        return cluster.center.getEventStatus(eventId).event();
+    }
+
+    private static String formatTime(Instant time) {
+        return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss zzz", Locale.US).format(time.atZone(ConsoleCluster.TIME_ZONE));
+    }
+
+    private static String createKey() {
+        return UUID.randomUUID().toString();
+    }
+}
