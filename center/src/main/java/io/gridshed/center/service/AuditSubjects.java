@@ -42,8 +42,22 @@ record AuditSubjects(List<EventRecord> events, List<Restriction> restrictions) {
                 restrictionIds.stream()
                         .filter(_ -> role.hasPermission(Permission.READ_EXEMPTIONS))
                         .flatMap(id -> state.getRestrictions().findRestriction(id).stream())
-                        .map(RestrictionRecord::getRestriction)
+                        .map(restriction -> findAffectedPart(restriction, record))
                         .toList());
+    }
+
+    /** A removal at a region moves its homes and devices from the restriction to the narrowing, which all regions share. */
+    private static Restriction findAffectedPart(RestrictionRecord restriction, AuditRecord record) {
+        if (!record.getAction().equals("remove_exemption")) {
+            return restriction.hasNarrowing()
+                    ? restriction.getRestriction().toBuilder()
+                            .mergeFrom(restriction.getNarrowing())
+                            .build()
+                    : restriction.getRestriction();
+        }
+        return restriction.hasNarrowing() && !record.getSite().equals(ClusterConfig.CENTER)
+                ? restriction.getNarrowing()
+                : restriction.getRestriction();
     }
 
     /** Streams every identifier and event name, also those beyond the limit of {@link #describeSubject}. */

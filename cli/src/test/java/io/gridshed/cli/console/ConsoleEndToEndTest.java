@@ -304,9 +304,11 @@ class ConsoleEndToEndTest {
     private void checkProofAndExport(ConsoleTab tab) throws IOException {
         tab.page.locator("[aria-label='Device rows'] a").first().click();
         tab.awaitCount("[aria-label=Checks] .good", 4);
-        List<Double> sumAndShedWh = tab.page.locator("section:has([aria-label=Readings]) .figures dd:not(.note)").allTextContents().stream()
-.map(text -> Double.valueOf(text.replace('−', '-').replace(" Wh", ""))).toList();
-assertThat(sumAndShedWh.get(0) - sumAndShedWh.get(1)).isBetween(-1.0, 1.0);
+        List<Double> sumAndShedWh =
+                tab.page.locator("section:has([aria-label=Readings]) .figures dd:not(.note)").allTextContents().stream()
+                        .map(text -> Double.valueOf(text.replace('−', '-').replace(" Wh", "")))
+                        .toList();
+        assertThat(sumAndShedWh.get(0) - sumAndShedWh.get(1)).isBetween(-1.0, 1.0);
         tab.inspectPage("proof");
         Path proofFile = tab.page
                 .waitForDownload(() -> tab.clickButton("Download proof"))

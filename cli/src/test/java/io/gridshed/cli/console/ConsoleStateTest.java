@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import com.microsoft.playwright.Route;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.DeviceDetails;
@@ -16,8 +17,8 @@ import io.gridshed.api.operator.EventSummary;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.http.PageRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -81,7 +81,14 @@ class ConsoleStateTest {
     void showsAPausedRegionAsUnknownLeftOutAndPendingUntilItResumes() throws Exception {
         DeviceDetails device = startEvent("paused");
         tab.openPage("event?event=paused");
-        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.center.getEventStatus("paused").regions().getLast().rounds().size() >= 3);
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.center
+                                .getEventStatus("paused")
+                                .regions()
+                                .getLast()
+                                .rounds()
+                                .size()
+                        >= 3);
         cluster.pauseSite("south");
         try (ConsoleTab home = signIn("center")) {
             home.clickLink("Exemptions");
@@ -92,7 +99,7 @@ class ConsoleStateTest {
             home.clickButton("Exempt");
             var creation = CompletableFuture.runAsync(() -> createEvent("partial"));
             tab.awaitText(".verdict", "Total unknown");
- tab.awaitCount("path.partial[d*=L]", 1);
+            tab.awaitCount("path.partial[d*=L]", 1);
             tab.clickButton("Cancel event…");
             tab.awaitText("dialog", "Homes to release≥ ", "its homes are unknown");
             tab.clickButton("Cancel event");
@@ -163,8 +170,14 @@ class ConsoleStateTest {
 
     @Test
     void givesAnOldPreviewItsWholeDuration() {
-        tab.editResponses("**/v1/event-previews", preview -> List.of("start", "end", "hard_end")
-                .forEach(field -> preview.put(field, Instant.parse(preview.get(field).asText()).minusSeconds(1200).toString())));
+        tab.editResponses(
+                "**/v1/event-previews",
+                preview -> List.of("start", "end", "hard_end")
+                        .forEach(field -> preview.put(
+                                field,
+                                Instant.parse(preview.get(field).asText())
+                                        .minusSeconds(1200)
+                                        .toString())));
         previewEvent("old");
         tab.clickButton("Create event…");
         String confirmation = tab.confirmDialog();
@@ -193,14 +206,18 @@ class ConsoleStateTest {
 
         tab.clickButton("Amend event");
         tab.awaitText(".notice", "acknowledged");
-        assertThat(getEvent("shared")).returns(0.08, EventSummary::targetMw).returns(180L, EventSummary::restoreWindowS);
+        assertThat(getEvent("shared"))
+                .returns(0.08, EventSummary::targetMw)
+                .returns(180L, EventSummary::restoreWindowS);
     }
 
     @Test
     void keepsTheInputAndReportsErrorsInTheUnitsAndZoneOfTheForm() {
         previewEvent("scheduled");
         tab.fillField("Duration", "99999999999999999999");
-        assertThat(tab.findField("Duration").evaluate("input => input.validationMessage")).asString().contains("10080");
+        assertThat(tab.findField("Duration").evaluate("input => input.validationMessage"))
+                .asString()
+                .contains("10080");
         tab.fillField("Duration", "60");
         tab.fillField("Start", "2020-07-01T17:00");
         tab.clickButton("Preview");
@@ -244,8 +261,10 @@ class ConsoleStateTest {
         tab.page.clock().setSystemTime(Instant.now().minus(Duration.ofHours(6)).toString());
         tab.page.reload();
 
-        assertThat(Instant.parse((String) tab.page.evaluate("new Date().toISOString()"))).isBefore(Instant.now().minus(Duration.ofHours(5)));
-        tab.awaitCount("section:has(h2:has-text('Peak clock')) .event-summary :text-matches('· in (1 h|5[89] min)$')", 1);
+        assertThat(Instant.parse((String) tab.page.evaluate("new Date().toISOString()")))
+                .isBefore(Instant.now().minus(Duration.ofHours(5)));
+        tab.awaitCount(
+                "section:has(h2:has-text('Peak clock')) .event-summary :text-matches('· in (1 h|5[89] min)$')", 1);
     }
 
     @Test
@@ -273,7 +292,8 @@ class ConsoleStateTest {
         });
         tab.openPage("event?event=alarm");
         tab.awaitText("header", "Below target · alarm");
-        tab.awaitText("main", "Alarm in south: commanded load is at its limit", "withholds 0.020 MW", "0.015 estimated");
+        tab.awaitText(
+                "main", "Alarm in south: commanded load is at its limit", "withholds 0.020 MW", "0.015 estimated");
         tab.inspectPage("alarm");
         tab.clickButton("Amend…");
         tab.fillField("Limit", "400");
@@ -310,12 +330,16 @@ class ConsoleStateTest {
     @Test
     void showsADeviceAsCurtailedInTheRestoreWindowOnlyUntilItsOwnEnd() {
         DeviceDetails device = startEvent("restore");
-        cluster.center.amendEvent(createKey(), "restore", new AmendRequest(null, Instant.now().plusSeconds(3), null, null));
+        cluster.center.amendEvent(
+                createKey(), "restore", new AmendRequest(null, Instant.now().plusSeconds(3), null, null));
         tab.searchSection("Devices", device.deviceId());
         tab.awaitText("main", "Curtailed, in the restore window");
 
         // After the device's end, its desired state is still the expired curtailment.
-        tab.editResponses("**/v1/devices/*", details -> details.withObject("/live").put("is_curtailment", true).remove("curtailment"));
+        tab.editResponses(
+                "**/v1/devices/*",
+                details ->
+                        details.withObject("/live").put("is_curtailment", true).remove("curtailment"));
         tab.awaitText("main", "StateNormal operation");
     }
 
@@ -332,17 +356,28 @@ class ConsoleStateTest {
             south.awaitText("tr:has-text('Remove restrictions')", "Home " + southHomeId);
         }
         removeExemption(tab, northHomeId);
-        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.runCli("audit list --search", southHomeId).contains("remove_exemption"));
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.runCli("audit list --search", southHomeId).contains("remove_exemption"));
         for (String homeId : List.of(southHomeId, northHomeId)) {
             tab.searchSection("Audit log", homeId);
             tab.awaitCount("tbody tr", 2);
             tab.awaitText("tbody tr:first-child", "admin", "Remove exemption", "Home " + homeId);
         }
-        assertThat(tab.downloadLines("Download CSV")).hasSize(3).last().asString().contains("remove_exemption", northHomeId);
+        assertThat(tab.downloadLines("Download CSV"))
+                .hasSize(3)
+                .last()
+                .asString()
+                .contains("remove_exemption", northHomeId);
         tab.clickLink(northHomeId);
         tab.awaitText("h1", "Home " + northHomeId);
 
-        String eventId = cluster.center.createEvent(createKey(), EventRequest.createRequest(null, null, 0.01, Instant.now().plusSeconds(600))).event().eventId();
+        String eventId = cluster.center
+                .createEvent(
+                        createKey(),
+                        EventRequest.createRequest(
+                                null, null, 0.01, Instant.now().plusSeconds(600)))
+                .event()
+                .eventId();
         tab.searchSection("Audit log", eventId);
         tab.awaitCount("tbody tr", 1);
         tab.awaitText("tbody", "admin", "Create event");
@@ -351,17 +386,25 @@ class ConsoleStateTest {
     }
 
     @Test
-    void exportsEachVersionSortsDifferencesAndExplainsAnOldSharedProof(@TempDir Path exportDirectory) throws IOException {
+    void exportsEachVersionSortsDifferencesAndExplainsAnOldSharedProof(@TempDir Path exportDirectory)
+            throws IOException {
         tab.clickLink("Results");
         String start = formatTime(getEvent("settled").start());
         tab.awaitText("tr:has-text('Peak settled')", start);
-        await().atMost(ConsoleCluster.TIMEOUT).until(() -> Mappers.JSON.readTree(cluster.runCli("results request settled --json")).findValue("version").asInt() > 1);
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> Mappers.JSON
+                                .readTree(cluster.runCli("results request settled --json"))
+                                .findValue("version")
+                                .asInt()
+                        > 1);
         cluster.runCli("results export settled --output", exportDirectory.resolve("export"));
         // The last column of the CLI's export is the row's hash.
         List<String> expectedRows = new ArrayList<>();
         for (String region : List.of("north", "south")) {
-            Files.readAllLines(exportDirectory.resolve("export/regions/" + region + "/version-1/rows.csv")).stream().skip(1)
-                    .forEach(row -> expectedRows.add("settled,Peak settled,%s,1,%s,%s".formatted(start.substring(0, 10), region, row.substring(0, row.lastIndexOf(',')))));
+            Files.readAllLines(exportDirectory.resolve("export/regions/" + region + "/version-1/rows.csv")).stream()
+                    .skip(1)
+                    .forEach(row -> expectedRows.add("settled,Peak settled,%s,1,%s,%s"
+                            .formatted(start.substring(0, 10), region, row.substring(0, row.lastIndexOf(',')))));
         }
         tab.openPage("result?event=settled&version=1");
         List<String> lines = tab.downloadLines("Download CSV");
@@ -369,18 +412,36 @@ class ConsoleStateTest {
         assertThat(lines.subList(1, lines.size())).hasSizeGreaterThan(25).isEqualTo(expectedRows);
 
         tab.editResponses("**/proof?*", ConsoleStateTest::shareFirstInterval);
-        tab.editResponses("**/settled/results", versions -> versions.findParents("window_end").forEach(parameters -> ((ObjectNode) parameters)
-                .put("window_end", Instant.parse(parameters.get("window_start").asText()).plusSeconds(15).toString())));
+        tab.editResponses(
+                "**/settled/results",
+                versions -> versions.findParents("window_end")
+                        .forEach(parameters -> ((ObjectNode) parameters)
+                                .put(
+                                        "window_end",
+                                        Instant.parse(parameters
+                                                        .get("window_start")
+                                                        .asText())
+                                                .plusSeconds(15)
+                                                .toString())));
         tab.page.locator("[aria-label='Device rows'] a").first().click();
         tab.awaitText("[aria-label=Readings] tbody tr:first-child", "Not credited to this event");
         tab.awaitText("main", "Version 1 is superseded by version", "Sum of the intervals85.0 Wh");
-        assertThat(tab.page.locator("[aria-label=Readings] td:nth-child(5)").allTextContents()).containsExactly("–", "40.0", "45.0");
+        assertThat(tab.page.locator("[aria-label=Readings] td:nth-child(5)").allTextContents())
+                .containsExactly("–", "40.0", "45.0");
 
-        tab.editResponses("**/changes?*", page -> page.withObject("/changes/%d/before".formatted(page.get("changes").size() - 1)).put("shed_wh", 777_000));
+        tab.editResponses(
+                "**/changes?*",
+                page -> page.withObject("/changes/%d/before"
+                                .formatted(page.get("changes").size() - 1))
+                        .put("shed_wh", 777_000));
         tab.openPage("result?event=settled&version=2");
         tab.awaitText("[aria-label='Device rows'] tbody tr:first-child", "777,000");
         tab.awaitText("main", "Result of Peak settled", start, "of intervals measured", "Shed in ramps");
-        assertThat(tab.downloadLines("Download CSV")).hasSameSizeAs(lines).last().asString().contains(",2,south,");
+        assertThat(tab.downloadLines("Download CSV"))
+                .hasSameSizeAs(lines)
+                .last()
+                .asString()
+                .contains(",2,south,");
     }
 
     @ParameterizedTest
@@ -390,7 +451,8 @@ class ConsoleStateTest {
         "call_center, Overview|Events|Devices|Exemptions|Results|Audit log, ''",
         "settlement, Overview|Events|Devices|Results, Download CSV|Update result…"
     })
-    void offersARoleOnlyPagesThatWork(String role, String expectedSections, String expectedResultActions) throws IOException {
+    void offersARoleOnlyPagesThatWork(String role, String expectedSections, String expectedResultActions)
+            throws IOException {
         try (ConsoleTab roleTab = signInWithRole(role)) {
             List<String> forbiddenUrls = new ArrayList<>();
             roleTab.page.onResponse(response -> {
@@ -401,13 +463,22 @@ class ConsoleStateTest {
             roleTab.awaitText("nav", "Overview");
             List<String> sections = roleTab.page.locator("nav a").allTextContents();
             assertThat(String.join("|", sections)).isEqualTo(expectedSections);
-            for (String address : List.of("events", "devices", "exemptions", "results", "audit", "faulty-meters",
-                    "device?device=" + cluster.findDeviceId(_ -> true), "result?event=settled")) {
+            for (String address : List.of(
+                    "events",
+                    "devices",
+                    "exemptions",
+                    "results",
+                    "audit",
+                    "faulty-meters",
+                    "device?device=" + cluster.findDeviceId(_ -> true),
+                    "result?event=settled")) {
                 roleTab.openPage(address);
                 roleTab.awaitCount("main[data-key='#" + address + "']:not(:has-text('Loading…'))", 1);
                 roleTab.awaitCount("main .callout.critical", 0);
             }
-            assertThat(String.join("|", roleTab.page.locator(".page-header button").allTextContents())).isEqualTo(expectedResultActions);
+            assertThat(String.join(
+                            "|", roleTab.page.locator(".page-header button").allTextContents()))
+                    .isEqualTo(expectedResultActions);
             assertThat(forbiddenUrls).isEmpty();
         }
     }
@@ -424,20 +495,28 @@ class ConsoleStateTest {
         tab.clickLink("Devices");
         tab.awaitCount("tbody tr", 50);
         assertThat(tab.downloadLines("Download CSV")).hasSize(cluster.population.getDeviceCount() + 1);
-        tab.editResponses("**/v1/faulty-meters?*south", page -> page.withArray("items").addObject().put("device_id", "stuck").put("diagnosis", "constant").put("is_disqualified", true));
+        tab.editResponses(
+                "**/v1/faulty-meters?*south",
+                page -> page.withArray("items")
+                        .addObject()
+                        .put("device_id", "stuck")
+                        .put("diagnosis", "constant")
+                        .put("is_disqualified", true));
         tab.clickLink("Faulty meters");
         tab.awaitText("tr:has-text('stuck')", "Constant readings", "Yes");
     }
 
     private ConsoleTab signIn(String site) {
-        ConsoleTab siteTab = chromium.openTab(cluster.getConsoleUrl(site)).signIn(cluster.directory.getSecrets().readAdministratorToken());
+        ConsoleTab siteTab = chromium.openTab(cluster.getConsoleUrl(site))
+                .signIn(cluster.directory.getSecrets().readAdministratorToken());
         siteTab.awaitText("h1", "Overview");
         return siteTab;
     }
 
     private ConsoleTab signInWithRole(String role) throws IOException {
         JsonNode token = Mappers.JSON.readTree(cluster.runCli("token create --json --role", role, role));
-        return chromium.openTab(cluster.getConsoleUrl("center")).signIn(token.get("token").asText());
+        return chromium.openTab(cluster.getConsoleUrl("center"))
+                .signIn(token.get("token").asText());
     }
 
     private void previewEvent(String name) {
@@ -449,27 +528,38 @@ class ConsoleStateTest {
     }
 
     private void createEvent(String eventId) {
-        var request = new EventRequest(eventId, "Peak " + eventId, null, 0.06, null, null, 3600L, 7200L, null, null, true);
-        assertThat(cluster.center.createEvent(createKey(), request).outcome()).isIn(Outcome.ACKNOWLEDGED, Outcome.PENDING);
+        var request =
+                new EventRequest(eventId, "Peak " + eventId, null, 0.06, null, null, 3600L, 7200L, null, null, true);
+        assertThat(cluster.center.createEvent(createKey(), request).outcome())
+                .isIn(Outcome.ACKNOWLEDGED, Outcome.PENDING);
     }
 
     /** Creates an event, and returns the device of south's first round that is curtailed the longest. */
     private DeviceDetails startEvent(String eventId) {
         createEvent(eventId);
-        await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.center.getEventStatus(eventId).regions().stream().allMatch(region -> region.confirmedCount() > 0));
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.center.getEventStatus(eventId).regions().stream()
+                        .allMatch(region -> region.confirmedCount() > 0));
         List<String> deviceIds = new ArrayList<>();
         try {
             cluster.center.readRoundDevices(eventId, "south", 1, (deviceId, _) -> deviceIds.add(deviceId));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return deviceIds.stream().map(cluster.center::getDevice).filter(device -> device.live().curtailment() != null)
-                .max(Comparator.comparing(device -> device.live().curtailment().until())).orElseThrow();
+        return deviceIds.stream()
+                .map(cluster.center::getDevice)
+                .filter(device -> device.live().curtailment() != null)
+                .max(Comparator.comparing(device -> device.live().curtailment().until()))
+                .orElseThrow();
     }
 
     private String exemptHome(String region) {
-        String homeId = cluster.center.getDevice(cluster.findDeviceId(device -> cluster.population.getRegion(device).equals(region))).homeId();
-        cluster.center.addExemption(createKey(), new ExemptionRequest(null, null, List.of(homeId), "oxygen", null, null));
+        String homeId = cluster.center
+                .getDevice(cluster.findDeviceId(
+                        device -> cluster.population.getRegion(device).equals(region)))
+                .homeId();
+        cluster.center.addExemption(
+                createKey(), new ExemptionRequest(null, null, List.of(homeId), "oxygen", null, null));
         return homeId;
     }
 
@@ -484,7 +574,11 @@ class ConsoleStateTest {
     /** Replaces the noisy measurement of a small event with an exact one. */
     private static void reportShed(ObjectNode status, double measuredMw) {
         status.put("measured_mw", measuredMw);
-        status.get("regions").forEach(region -> ((ObjectNode) region).put("measured_mw", measuredMw / 2).put("margin_mw", 0).put("settling_mw", 0));
+        status.get("regions")
+                .forEach(region -> ((ObjectNode) region)
+                        .put("measured_mw", measuredMw / 2)
+                        .put("margin_mw", 0)
+                        .put("settling_mw", 0));
     }
 
     /** Gives the device a shed of 49, 40 and 45 Wh, of which the first belongs to another event. */
@@ -494,11 +588,20 @@ class ConsoleStateTest {
         readings.putArray("interval_offsets").add(0).add(1).add(2);
         readings.putArray("energy_wh").add(51).add(60).add(55);
         readings.putArray("flags").add(1).add(1).add(1);
-        proof.withObject("/row").put("shed_wh", 85).withObject("/participant").put("treated", true).putArray("excluded_intervals").addObject().put("start", 0).put("end", 1);
+        proof.withObject("/row")
+                .put("shed_wh", 85)
+                .withObject("/participant")
+                .put("treated", true)
+                .putArray("excluded_intervals")
+                .addObject()
+                .put("start", 0)
+                .put("end", 1);
     }
 
     private List<EventSummary> listEventsNamed(String name) {
-        return cluster.center.listEvents(new PageRequest(null, 1000)).items().stream().filter(event -> name.equals(event.name())).toList();
+        return cluster.center.listEvents(new PageRequest(null, 1000)).items().stream()
+                .filter(event -> name.equals(event.name()))
+                .toList();
     }
 
     private EventSummary getEvent(String eventId) {
@@ -506,7 +609,8 @@ class ConsoleStateTest {
     }
 
     private static String formatTime(Instant time) {
-        return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss zzz", Locale.US).format(time.atZone(ConsoleCluster.TIME_ZONE));
+        return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss zzz", Locale.US)
+                .format(time.atZone(ConsoleCluster.TIME_ZONE));
     }
 
     private static String createKey() {
