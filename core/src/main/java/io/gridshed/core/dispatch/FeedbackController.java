@@ -27,7 +27,10 @@ final class FeedbackController {
     /** How far the shed may exceed the target, as a share of it, if every outstanding addition takes effect. */
     private static final double OVERSHOOT_FRACTION = 0.03;
 
-    /** How far it may fall below the target if every outstanding release takes its largest effect. */
+    /** Above this multiple of the target nothing is added, because a predicted fall may be far slower than expected. */
+private static final double ADDITION_SHED_RATIO = 1.2;
+
+/** How far the shed may fall below the target if every outstanding release takes its largest effect. */
     private static final double UNDERSHOOT_FRACTION = 0.08;
 
     /** A rebound may make a release this much larger than predicted. The margin builds up over the given time. */
@@ -124,16 +127,17 @@ final class FeedbackController {
      * @param eventHours the time since the event's first devices began, in preview intervals
      */
     double getCorrectionWatts(double targetWatts, double eventHours) {
-        double distantLossWatts =
-                settling.releases().expectedWatts() - settling.releases().imminentWatts();
+        // An addition must not exceed the target at the horizon either, before the distant releases have taken effect.
+double distantLossWatts = Math.max(0, settling.releases().getDistantWatts() - settling.additions().getDistantWatts());
         double additionWatts = Math.min(
                         targetWatts - getForecastWatts(),
                         (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts())
                 - distantLossWatts;
         double releaseWatts = Math.min(getForecastWatts() - targetWatts, getReleaseLimitWatts(targetWatts, eventHours));
+
         double deadbandWatts = Math.max(
                 DEADBAND_TARGET_FRACTION * targetWatts, DEADBAND_STANDARD_ERRORS * estimate.standardErrorWatts());
-        if (additionWatts > deadbandWatts) {
+        if (additionWatts > deadbandWatts && getPresentShedWatts() < ADDITION_SHED_RATIO * targetWatts) {
             return additionWatts;
         }
         return releaseWatts > deadbandWatts ? -releaseWatts : 0;

@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
@@ -20,10 +21,9 @@ public final class RoundSchedule {
      */
     private static final double DEFAULT_RUNTIME_LEAD_HOURS = 3.5 / 60;
 
-    /** A stratum with less than this share of the controllable power of the largest does not determine the lead. */
-    private static final double LEAD_POWER_FRACTION = 0.2;
+    private static final long MAXIMUM_LEAD_MILLIS = 10 * 60_000;
 
-    private RoundSchedule() {}
+private RoundSchedule() {}
 
     /** Returns whether {@code event} needs a round now. A new event or revision needs one at once. */
     public static boolean isRoundDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
@@ -44,27 +44,31 @@ public final class RoundSchedule {
                 : lastRoundMillis + settings.roundInterval().toMillis();
     }
 
-    /** Returns how long the slowest large stratum of {@code index} takes to respond. */
-    static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
-        Strata strata = index.getStrata();
-        double[] stratumWatts = IntStream.range(0, strata.getStratumCount())
-                .mapToDouble(i -> strata.getMembers(i).getCardinality()
-                        * index.getDesign().getStrata(i).getControllableWatts())
-                .toArray();
-        double thresholdWatts =
-                LEAD_POWER_FRACTION * Arrays.stream(stratumWatts).max().orElse(0);
-        long runtimeLeadMillis = Math.round(
-                DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
-        return IntStream.range(0, stratumWatts.length)
-                .filter(i -> stratumWatts[i] >= thresholdWatts)
-                .mapToLong(i -> curves.findSettlingCurve(strata.getDeviceType(i))
-                        .map(curve -> curve.getRiseMillis(LEAD_RESPONSE_FRACTION))
-                        .orElse(strata.isEstimated(i) ? runtimeLeadMillis : 0))
-                .max()
-                .orElse(0);
-    }
+    /** Returns how long the strata of {@code index} take to respond, weighted by their capacity. */
+static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
+long runtimeLeadMillis = Math.round(DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
+long leadMillis = 0;
+while (leadMillis < MAXIMUM_LEAD_MILLIS && !isSettled(index, curves, leadMillis, runtimeLeadMillis)) {
+leadMillis += SettlingCurve.STEP_MILLIS;
+}
+return leadMillis;
+}
 
-    /** Returns the shed that should be delivered at {@code timeMillis}. */
+private static boolean isSettled(EventIndex index, ResponseCurves curves, long elapsedMillis, long runtimeLeadMillis) {
+Strata strata = index.getStrata();
+double totalWatts = 0;
+double settledWatts = 0;
+for (int i = 0; i < strata.getStratumCount(); i++) {
+DeviceType type = strata.getDeviceType(i);
+double watts = strata.getMembers(i).getCardinality() * index.getDesign().getStrata(i).getControllableWatts() * curves.getInitialRatio(type);
+double defaultFraction = strata.isEstimated(i) && elapsedMillis < runtimeLeadMillis ? 0 : 1;
+totalWatts += watts;
+settledWatts += watts * curves.findSettlingCurve(type).map(curve -> curve.getSettledFraction(elapsedMillis)).orElse(defaultFraction);
+}
+return settledWatts >= LEAD_RESPONSE_FRACTION * totalWatts;
+}
+
+/** Returns the shed that should be delivered at {@code timeMillis}. */
     static double getTargetWatts(EventSpec spec, long timeMillis) {
         if (timeMillis >= spec.getStartMillis()) {
             return (double) spec.getTargetWatts();

@@ -16,7 +16,11 @@ final class SettlingCohorts {
     record Pending(double imminentWatts, double expectedWatts, double maximumWatts) {
         static final Pending NONE = new Pending(0, 0, 0);
 
-        Pending addPending(Pending other) {
+        double getDistantWatts() {
+return expectedWatts - imminentWatts;
+}
+
+Pending addPending(Pending other) {
             return new Pending(
                     imminentWatts + other.imminentWatts,
                     expectedWatts + other.expectedWatts,

@@ -96,7 +96,12 @@ final class SettlingCurve {
     /** Returns the share of the response outstanding at {@code step} that is expected within {@code horizonSteps}. */
     double getImminentArrivalFraction(int step, int horizonSteps) {
         int horizonStep = step + horizonSteps;
-        return getArrivalFraction(step, horizonStep < ratios.length ? ratios[horizonStep] : expectedRatio);
+        if (horizonStep < ratios.length) {
+return getArrivalFraction(step, ratios[horizonStep]);
+}
+// Half of the extrapolated rise is taken to arrive by twice the observed age.
+double arrivedFraction = 1 - (ratios.length - 1.0) / horizonStep;
+return getArrivalFraction(step, getObservedRatio() + arrivedFraction * (expectedRatio - getObservedRatio()));
     }
 
     /** Returns the share of the response outstanding at {@code step} that may still arrive. */
@@ -113,16 +118,12 @@ final class SettlingCurve {
         return stepCount * STEP_MILLIS / 1000;
     }
 
-    /** Returns the time, beyond the first step, until {@code fraction} of the expected response is reported. */
-    long getRiseMillis(double fraction) {
-        int step = 1;
-        while (step < ratios.length && ratios[step] < fraction * expectedRatio) {
-            step++;
-        }
-        return (step - 1) * STEP_MILLIS;
-    }
+    /** Returns the share of the expected response that is reported one step after {@code elapsedMillis}. */
+double getSettledFraction(long elapsedMillis) {
+return expectedRatio == 0 ? 1 : ratios[Math.clamp(elapsedMillis / STEP_MILLIS + 1, 0, ratios.length - 1)] / expectedRatio;
+}
 
-    /** Returns whether the curve was observed for the whole response timeout. */
+/** Returns whether the curve was observed for the whole response timeout. */
     boolean isComplete() {
         return ratios.length > timeoutSteps;
     }

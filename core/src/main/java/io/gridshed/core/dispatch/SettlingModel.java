@@ -22,7 +22,7 @@ final class SettlingModel {
     private static final double RELEASE_MEMORY_HOURS = 0.5;
 
     /** Additions offset the releases that take effect within this many of their own mean delays. Later ones can wait. */
-    private static final double RELEASE_HORIZON_DELAYS = 1.7;
+    private static final double HORIZON_DELAYS = 1.7;
 
     /**
      * @param residualWatts the shed of released devices, which ends without a further command, however late
@@ -32,7 +32,9 @@ final class SettlingModel {
         static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0);
     }
 
-    private final EventDesign design;
+    private record TypeCommands(SettlingCohorts cohorts, SettlingCurve curve) {}
+
+private final EventDesign design;
     private final Strata strata;
     private final List<StratumSample> samples;
     private final long responseTimeoutMillis;
@@ -40,9 +42,9 @@ final class SettlingModel {
     private final double roundHours;
 
     private final StratumResponse[] responses;
-    private final List<TypeSettling.Builder> states = new ArrayList<>();
-    private Pending additions = Pending.NONE;
-    private Pending releases = Pending.NONE;
+    private final List<TypeSettling> states = new ArrayList<>();
+    private final List<TypeCommands> additions = new ArrayList<>();
+private final List<TypeCommands> releases = new ArrayList<>();
     private double residualWatts;
     private double curtailedWatts;
     private double delayWattSeconds;
@@ -78,35 +80,33 @@ final class SettlingModel {
                                 .setDeviceType(type.name())
                                 .setPriorRatio(getPriorRatio.applyAsDouble(type)));
                 state.setAdditions(predictAdditions(stratumIndexes, state.getAdditions(), state.getPriorRatio()));
-                states.add(state);
-            }
-        }
-        // The horizon for releases depends on the additions of every type.
-        for (TypeSettling.Builder state : states) {
-            state.setReleases(
-                    predictReleases(findStrata(DeviceType.valueOf(state.getDeviceType())), state.getReleases()));
-        }
-    }
+                state.setReleases(predictReleases(stratumIndexes, state.getReleases()));
+states.add(state.build());
+}
+}
+}
 
-    /** Returns one response per stratum. */
+/** Returns one response per stratum. */
     List<StratumResponse> getResponses() {
         return List.of(responses);
     }
 
     /** Returns the curves for the next round. */
     List<TypeSettling> getStates() {
-        return states.stream().map(TypeSettling.Builder::build).toList();
+        return states;
     }
 
     Forecast getForecast() {
-        return new Forecast(additions, releases, residualWatts, getDelaySeconds());
-    }
+        double delaySeconds = delayWattSeconds / Math.max(1, curtailedWatts);
+int horizonSteps = 1 + (int) (HORIZON_DELAYS * delaySeconds * 1000 / SettlingCurve.STEP_MILLIS);
+return new Forecast(sumPending(additions, horizonSteps), sumPending(releases, horizonSteps), residualWatts, delaySeconds);
+}
 
-    private double getDelaySeconds() {
-        return delayWattSeconds / Math.max(1, curtailedWatts);
-    }
+private static Pending sumPending(List<TypeCommands> commands, int horizonSteps) {
+return commands.stream().map(type -> type.cohorts().predictPending(type.curve(), horizonSteps)).reduce(Pending.NONE, Pending::addPending);
+}
 
-    private int[] findStrata(DeviceType type) {
+private int[] findStrata(DeviceType type) {
         return IntStream.range(0, samples.size())
                 .filter(i -> strata.getDeviceType(i) == type)
                 .toArray();
@@ -123,8 +123,8 @@ final class SettlingModel {
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / ADDITION_MEMORY_HOURS));
         var curve = SettlingCurve.fromAdditions(updated, priorRatio, responseTimeoutMillis);
-        additions = additions.addPending(cohorts.predictPending(curve, SettlingCurve.STEP_COUNT));
-        for (int i : stratumIndexes) {
+        additions.add(new TypeCommands(cohorts, curve));
+for (int i : stratumIndexes) {
             responses[i] = StratumResponse.createResponse(
                     design.getStrata(i),
                     strata.getMembers(i).getCardinality(),
@@ -154,9 +154,8 @@ final class SettlingModel {
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / RELEASE_MEMORY_HOURS));
         var curve = SettlingCurve.fromReleases(updated, responseTimeoutMillis);
-        int horizonSteps = 1 + (int) (RELEASE_HORIZON_DELAYS * getDelaySeconds() * 1000 / SettlingCurve.STEP_MILLIS);
-        releases = releases.addPending(cohorts.predictPending(curve, horizonSteps));
-        residualWatts += Math.max(0, releasedShedWatts);
+        releases.add(new TypeCommands(cohorts, curve));
+residualWatts += Math.max(0, releasedShedWatts);
         for (int i : stratumIndexes) {
             double controllableWatts = getControllableWatts(i);
             responses[i] = responses[i].withRebound(

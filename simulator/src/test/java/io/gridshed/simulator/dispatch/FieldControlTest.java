@@ -89,13 +89,15 @@ class FieldControlTest {
 
         assertThat(loop.getSample(890 - Math.max(rampSeconds, 210)).truth().shedWattHours())
                 .isZero();
-        assertShedRatios(loop, 900, 1200, 0.95, 1.05);
+        assertThat(loop.samples).noneMatch(sample -> sample.reportedWatts() > sample.truth().shedWatts() + 0.1 * TARGET_WATTS);
+assertShedRatios(loop, 900, 1200, 0.95, 1.05);
     }
 
-    @Test
-    void leadsScheduledStartByDelayThatEarlierEventMeasured() {
-        ClosedLoop loop = createLoop("slow");
-        loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
+    @ParameterizedTest
+@CsvSource({"field, 180, 300", "slow, 300, 480"})
+void leadsScheduledStartByDelayThatEarlierEventMeasured(String variant, long minimumSeconds, long maximumSeconds) {
+ClosedLoop loop = createLoop(variant);
+loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
         loop.runUntil(1100);
         loop.startNextDay(1);
         loop.runUntil(60);
@@ -103,11 +105,22 @@ class FieldControlTest {
         loop.runUntil(1021);
 
         assertShedRatios(loop, 900, 1020, 0.95, 1.05);
-        assertThat(getEvent(loop).controllerState().getLeadMillis()).isBetween(300_000L, 600_000L);
+        assertThat(getEvent(loop).controllerState().getLeadMillis() / 1000).isBetween(minimumSeconds, maximumSeconds);
     }
 
     @Test
-    void holdsTargetWhileDevicesReachDurationLimit() {
+    void addsNoDeviceWhileReleasedThermostatsStayOff() {
+ClosedLoop loop = startEvent("field");
+loop.runUntil(330);
+loop.amendTarget("E1", 0.1 * TARGET_WATTS);
+int selectedCount = getEvent(loop).selectedDevices().getCardinality();
+loop.runUntil(900);
+
+assertThat(getEvent(loop).selectedDevices().getCardinality()).isEqualTo(selectedCount);
+}
+
+@Test
+void holdsTargetWhileDevicesReachDurationLimit() {
         ClosedLoop loop = createLoop("field");
         loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(1_800_000));
         loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
