@@ -28,9 +28,9 @@ final class FeedbackController {
     private static final double OVERSHOOT_FRACTION = 0.03;
 
     /** Above this multiple of the target nothing is added, because a predicted fall may be far slower than expected. */
-private static final double ADDITION_SHED_RATIO = 1.2;
+    private static final double ADDITION_SHED_RATIO = 1.2;
 
-/** How far the shed may fall below the target if every outstanding release takes its largest effect. */
+    /** How far the shed may fall below the target if every outstanding release takes its largest effect. */
     private static final double UNDERSHOOT_FRACTION = 0.08;
 
     /** A rebound may make a release this much larger than predicted. The margin builds up over the given time. */
@@ -76,7 +76,11 @@ private static final double ADDITION_SHED_RATIO = 1.2;
                 + estimate.withdrawnWatts()
                 - previous.getPredictedWatts()
                 - previous.getDriftWattsPerSecond() * elapsedSeconds;
-        driftWattsPerSecond = previous.getDriftWattsPerSecond()
+        // A drift that was smoothed for a shorter delay is too noisy to extrapolate over the present one.
+        double retainedFraction = Math.min(
+                1,
+                (roundIntervalSeconds + previous.getDelaySeconds()) / (roundIntervalSeconds + settling.delaySeconds()));
+        driftWattsPerSecond = retainedFraction * previous.getDriftWattsPerSecond()
                 + weight * surpriseWatts / Math.max(roundIntervalSeconds, elapsedSeconds);
     }
 
@@ -128,7 +132,8 @@ private static final double ADDITION_SHED_RATIO = 1.2;
      */
     double getCorrectionWatts(double targetWatts, double eventHours) {
         // An addition must not exceed the target at the horizon either, before the distant releases have taken effect.
-double distantLossWatts = Math.max(0, settling.releases().getDistantWatts() - settling.additions().getDistantWatts());
+        double distantLossWatts = Math.max(
+                0, settling.releases().getDistantWatts() - settling.additions().getDistantWatts());
         double additionWatts = Math.min(
                         targetWatts - getForecastWatts(),
                         (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts())
@@ -160,6 +165,7 @@ double distantLossWatts = Math.max(0, settling.releases().getDistantWatts() - se
     void saveState(ControllerState.Builder state, double adjustmentWatts) {
         state.setPredictedWatts(getPredictedWatts() + adjustmentWatts)
                 .setDriftWattsPerSecond(driftWattsPerSecond)
+                .setDelaySeconds(settling.delaySeconds())
                 // Commands still pending are as uncertain as new ones.
                 .setAdjustmentWatts(Math.abs(adjustmentWatts)
                         + Math.abs(estimate.pendingWatts())

@@ -1,11 +1,9 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import io.gridshed.protocol.message.DeviceType;
 
 /** When an event's rounds run, and which target each aims at. */
 public final class RoundSchedule {
@@ -23,7 +21,7 @@ public final class RoundSchedule {
 
     private static final long MAXIMUM_LEAD_MILLIS = 10 * 60_000;
 
-private RoundSchedule() {}
+    private RoundSchedule() {}
 
     /** Returns whether {@code event} needs a round now. A new event or revision needs one at once. */
     public static boolean isRoundDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
@@ -45,30 +43,37 @@ private RoundSchedule() {}
     }
 
     /** Returns how long the strata of {@code index} take to respond, weighted by their capacity. */
-static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
-long runtimeLeadMillis = Math.round(DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
-long leadMillis = 0;
-while (leadMillis < MAXIMUM_LEAD_MILLIS && !isSettled(index, curves, leadMillis, runtimeLeadMillis)) {
-leadMillis += SettlingCurve.STEP_MILLIS;
-}
-return leadMillis;
-}
+    static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
+        long runtimeLeadMillis = Math.round(
+                DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
+        long leadMillis = 0;
+        while (leadMillis < MAXIMUM_LEAD_MILLIS && !isSettled(index, curves, leadMillis, runtimeLeadMillis)) {
+            leadMillis += SettlingCurve.STEP_MILLIS;
+        }
+        return leadMillis;
+    }
 
-private static boolean isSettled(EventIndex index, ResponseCurves curves, long elapsedMillis, long runtimeLeadMillis) {
-Strata strata = index.getStrata();
-double totalWatts = 0;
-double settledWatts = 0;
-for (int i = 0; i < strata.getStratumCount(); i++) {
-DeviceType type = strata.getDeviceType(i);
-double watts = strata.getMembers(i).getCardinality() * index.getDesign().getStrata(i).getControllableWatts() * curves.getInitialRatio(type);
-double defaultFraction = strata.isEstimated(i) && elapsedMillis < runtimeLeadMillis ? 0 : 1;
-totalWatts += watts;
-settledWatts += watts * curves.findSettlingCurve(type).map(curve -> curve.getSettledFraction(elapsedMillis)).orElse(defaultFraction);
-}
-return settledWatts >= LEAD_RESPONSE_FRACTION * totalWatts;
-}
+    private static boolean isSettled(
+            EventIndex index, ResponseCurves curves, long elapsedMillis, long runtimeLeadMillis) {
+        Strata strata = index.getStrata();
+        double totalWatts = 0;
+        double settledWatts = 0;
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            DeviceType type = strata.getDeviceType(i);
+            double watts = strata.getMembers(i).getCardinality()
+                    * index.getDesign().getStrata(i).getControllableWatts()
+                    * curves.getInitialRatio(type);
+            double defaultFraction = strata.isEstimated(i) && elapsedMillis < runtimeLeadMillis ? 0 : 1;
+            totalWatts += watts;
+            settledWatts += watts
+                    * curves.findSettlingCurve(type)
+                            .map(curve -> curve.getSettledFraction(elapsedMillis))
+                            .orElse(defaultFraction);
+        }
+        return settledWatts >= LEAD_RESPONSE_FRACTION * totalWatts;
+    }
 
-/** Returns the shed that should be delivered at {@code timeMillis}. */
+    /** Returns the shed that should be delivered at {@code timeMillis}. */
     static double getTargetWatts(EventSpec spec, long timeMillis) {
         if (timeMillis >= spec.getStartMillis()) {
             return (double) spec.getTargetWatts();

@@ -17,10 +17,10 @@ final class SettlingCohorts {
         static final Pending NONE = new Pending(0, 0, 0);
 
         double getDistantWatts() {
-return expectedWatts - imminentWatts;
-}
+            return expectedWatts - imminentWatts;
+        }
 
-Pending addPending(Pending other) {
+        Pending addPending(Pending other) {
             return new Pending(
                     imminentWatts + other.imminentWatts,
                     expectedWatts + other.expectedWatts,

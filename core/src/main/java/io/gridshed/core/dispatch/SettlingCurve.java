@@ -97,11 +97,11 @@ final class SettlingCurve {
     double getImminentArrivalFraction(int step, int horizonSteps) {
         int horizonStep = step + horizonSteps;
         if (horizonStep < ratios.length) {
-return getArrivalFraction(step, ratios[horizonStep]);
-}
-// Half of the extrapolated rise is taken to arrive by twice the observed age.
-double arrivedFraction = 1 - (ratios.length - 1.0) / horizonStep;
-return getArrivalFraction(step, getObservedRatio() + arrivedFraction * (expectedRatio - getObservedRatio()));
+            return getArrivalFraction(step, ratios[horizonStep]);
+        }
+        // Half of the extrapolated rise is taken to arrive by twice the observed age.
+        double arrivedFraction = 1 - (ratios.length - 1.0) / horizonStep;
+        return getArrivalFraction(step, getObservedRatio() + arrivedFraction * (expectedRatio - getObservedRatio()));
     }
 
     /** Returns the share of the response outstanding at {@code step} that may still arrive. */
@@ -119,11 +119,13 @@ return getArrivalFraction(step, getObservedRatio() + arrivedFraction * (expected
     }
 
     /** Returns the share of the expected response that is reported one step after {@code elapsedMillis}. */
-double getSettledFraction(long elapsedMillis) {
-return expectedRatio == 0 ? 1 : ratios[Math.clamp(elapsedMillis / STEP_MILLIS + 1, 0, ratios.length - 1)] / expectedRatio;
-}
+    double getSettledFraction(long elapsedMillis) {
+        return expectedRatio == 0
+                ? 1
+                : ratios[Math.clamp(elapsedMillis / STEP_MILLIS + 1, 0, ratios.length - 1)] / expectedRatio;
+    }
 
-/** Returns whether the curve was observed for the whole response timeout. */
+    /** Returns whether the curve was observed for the whole response timeout. */
     boolean isComplete() {
         return ratios.length > timeoutSteps;
     }

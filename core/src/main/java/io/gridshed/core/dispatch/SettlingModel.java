@@ -34,7 +34,7 @@ final class SettlingModel {
 
     private record TypeCommands(SettlingCohorts cohorts, SettlingCurve curve) {}
 
-private final EventDesign design;
+    private final EventDesign design;
     private final Strata strata;
     private final List<StratumSample> samples;
     private final long responseTimeoutMillis;
@@ -44,7 +44,7 @@ private final EventDesign design;
     private final StratumResponse[] responses;
     private final List<TypeSettling> states = new ArrayList<>();
     private final List<TypeCommands> additions = new ArrayList<>();
-private final List<TypeCommands> releases = new ArrayList<>();
+    private final List<TypeCommands> releases = new ArrayList<>();
     private double residualWatts;
     private double curtailedWatts;
     private double delayWattSeconds;
@@ -81,12 +81,12 @@ private final List<TypeCommands> releases = new ArrayList<>();
                                 .setPriorRatio(getPriorRatio.applyAsDouble(type)));
                 state.setAdditions(predictAdditions(stratumIndexes, state.getAdditions(), state.getPriorRatio()));
                 state.setReleases(predictReleases(stratumIndexes, state.getReleases()));
-states.add(state.build());
-}
-}
-}
+                states.add(state.build());
+            }
+        }
+    }
 
-/** Returns one response per stratum. */
+    /** Returns one response per stratum. */
     List<StratumResponse> getResponses() {
         return List.of(responses);
     }
@@ -98,15 +98,18 @@ states.add(state.build());
 
     Forecast getForecast() {
         double delaySeconds = delayWattSeconds / Math.max(1, curtailedWatts);
-int horizonSteps = 1 + (int) (HORIZON_DELAYS * delaySeconds * 1000 / SettlingCurve.STEP_MILLIS);
-return new Forecast(sumPending(additions, horizonSteps), sumPending(releases, horizonSteps), residualWatts, delaySeconds);
-}
+        int horizonSteps = 1 + (int) (HORIZON_DELAYS * delaySeconds * 1000 / SettlingCurve.STEP_MILLIS);
+        return new Forecast(
+                sumPending(additions, horizonSteps), sumPending(releases, horizonSteps), residualWatts, delaySeconds);
+    }
 
-private static Pending sumPending(List<TypeCommands> commands, int horizonSteps) {
-return commands.stream().map(type -> type.cohorts().predictPending(type.curve(), horizonSteps)).reduce(Pending.NONE, Pending::addPending);
-}
+    private static Pending sumPending(List<TypeCommands> commands, int horizonSteps) {
+        return commands.stream()
+                .map(type -> type.cohorts().predictPending(type.curve(), horizonSteps))
+                .reduce(Pending.NONE, Pending::addPending);
+    }
 
-private int[] findStrata(DeviceType type) {
+    private int[] findStrata(DeviceType type) {
         return IntStream.range(0, samples.size())
                 .filter(i -> strata.getDeviceType(i) == type)
                 .toArray();
@@ -124,7 +127,7 @@ private int[] findStrata(DeviceType type) {
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / ADDITION_MEMORY_HOURS));
         var curve = SettlingCurve.fromAdditions(updated, priorRatio, responseTimeoutMillis);
         additions.add(new TypeCommands(cohorts, curve));
-for (int i : stratumIndexes) {
+        for (int i : stratumIndexes) {
             responses[i] = StratumResponse.createResponse(
                     design.getStrata(i),
                     strata.getMembers(i).getCardinality(),
@@ -155,7 +158,7 @@ for (int i : stratumIndexes) {
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / RELEASE_MEMORY_HOURS));
         var curve = SettlingCurve.fromReleases(updated, responseTimeoutMillis);
         releases.add(new TypeCommands(cohorts, curve));
-residualWatts += Math.max(0, releasedShedWatts);
+        residualWatts += Math.max(0, releasedShedWatts);
         for (int i : stratumIndexes) {
             double controllableWatts = getControllableWatts(i);
             responses[i] = responses[i].withRebound(

@@ -137,9 +137,9 @@ final class StratumSample {
                     ageMillis,
                     isRecent && PowerMeasurement.getTimeMillis(measurement) > effectiveMillis + START_TOLERANCE_MILLIS);
         } else if (isRecent && ageMillis < reports.timeoutMillis()) {
-// It confirmed a scheduled command, and has yet to report that its own clock reached the begin.
-pendingAdditionCount++;
-} else if (PowerMeasurement.getTimeMillis(measurement) < effectiveMillis + START_TOLERANCE_MILLIS) {
+            // It confirmed a scheduled command, and has yet to report that its own clock reached the begin.
+            pendingAdditionCount++;
+        } else if (PowerMeasurement.getTimeMillis(measurement) < effectiveMillis + START_TOLERANCE_MILLIS) {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
         } else if (isRecent) {
             deviatingPower.addValue(readPowerWatts(measurement));

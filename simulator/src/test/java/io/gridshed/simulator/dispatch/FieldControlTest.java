@@ -89,15 +89,16 @@ class FieldControlTest {
 
         assertThat(loop.getSample(890 - Math.max(rampSeconds, 210)).truth().shedWattHours())
                 .isZero();
-        assertThat(loop.samples).noneMatch(sample -> sample.reportedWatts() > sample.truth().shedWatts() + 0.1 * TARGET_WATTS);
-assertShedRatios(loop, 900, 1200, 0.95, 1.05);
+        assertThat(loop.samples)
+                .noneMatch(sample -> sample.reportedWatts() > sample.truth().shedWatts() + 0.1 * TARGET_WATTS);
+        assertShedRatios(loop, 900, 1200, 0.95, 1.05);
     }
 
     @ParameterizedTest
-@CsvSource({"field, 180, 300", "slow, 300, 480"})
-void leadsScheduledStartByDelayThatEarlierEventMeasured(String variant, long minimumSeconds, long maximumSeconds) {
-ClosedLoop loop = createLoop(variant);
-loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
+    @CsvSource({"field, 180, 300", "slow, 300, 480"})
+    void leadsScheduledStartByDelayThatEarlierEventMeasured(String variant, long minimumSeconds, long maximumSeconds) {
+        ClosedLoop loop = createLoop(variant);
+        loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
         loop.runUntil(1100);
         loop.startNextDay(1);
         loop.runUntil(60);
@@ -110,17 +111,17 @@ loop.submitEvent(loop.createSpec("E0", TARGET_WATTS, 60, 960));
 
     @Test
     void addsNoDeviceWhileReleasedThermostatsStayOff() {
-ClosedLoop loop = startEvent("field");
-loop.runUntil(330);
-loop.amendTarget("E1", 0.1 * TARGET_WATTS);
-int selectedCount = getEvent(loop).selectedDevices().getCardinality();
-loop.runUntil(900);
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(330);
+        loop.amendTarget("E1", 0.1 * TARGET_WATTS);
+        int selectedCount = getEvent(loop).selectedDevices().getCardinality();
+        loop.runUntil(900);
 
-assertThat(getEvent(loop).selectedDevices().getCardinality()).isEqualTo(selectedCount);
-}
+        assertThat(getEvent(loop).selectedDevices().getCardinality()).isEqualTo(selectedCount);
+    }
 
-@Test
-void holdsTargetWhileDevicesReachDurationLimit() {
+    @Test
+    void holdsTargetWhileDevicesReachDurationLimit() {
         ClosedLoop loop = createLoop("field");
         loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(1_800_000));
         loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
@@ -213,6 +214,19 @@ void holdsTargetWhileDevicesReachDurationLimit() {
 
         assertShedRatios(loop, 60, upgradeSeconds + 600, 0, 1.05);
         assertShedRatios(loop, 360, upgradeSeconds + 600, 0.95, 1.05);
+    }
+
+    @Test
+    void doesNotExtrapolateEarlyDriftOverDelayThatItLearnsLater() {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(70);
+        LoopRegion region = loop.regions.get("north");
+        RoundEntry.Builder round = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1).toBuilder();
+        round.getControllerStateBuilder().setDriftWattsPerSecond(-0.003 * TARGET_WATTS);
+        region.applyRound(round.build());
+        loop.runUntil(601);
+
+        assertShedRatios(loop, 60, 600, 0, 1.07);
     }
 
     @Test
