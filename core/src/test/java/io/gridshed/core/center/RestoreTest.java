@@ -12,6 +12,7 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -114,6 +115,20 @@ class RestoreTest {
         assertThat(fixture.state.getAuditLog().listRecords(0, 100))
                 .extracting(AuditRecord::getAction)
                 .contains("restore_backup");
+    }
+
+    @Test
+    void namesTheFormerRegionWhenItCompletesALostMove() {
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        releaseDevice("d0", "south");
+        fixture.deliverNextItem("north");
+
+        restoreSites(backup, Set.of(CENTER));
+
+        DeviceRegistry registry = fixture.getCell("south").getRegistry();
+        assertThat(registry.getFormerRegion(registry.findDeviceIndex("d0"), 0)).isEqualTo("north");
     }
 
     @Test

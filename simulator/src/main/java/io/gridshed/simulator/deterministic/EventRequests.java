@@ -1,23 +1,37 @@
 package io.gridshed.simulator.deterministic;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.EventStatus;
+import io.gridshed.api.operator.EventSummary;
+import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.Scope;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.scenario.OperatorStep;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
 /** Draws events, amends and cancels. */
 final class EventRequests extends RequestSource {
     static final List<String> FEEDERS = List.of("feeder-a", "feeder-b");
+
+    private static final long MAX_RAMP_SECONDS = 30;
+    private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(2);
+
+    private final List<String> submittedEventIds = new ArrayList<>();
 
     EventRequests(Dependencies dependencies) {
         super(dependencies);
@@ -49,29 +63,51 @@ final class EventRequests extends RequestSource {
                 null,
                 random.nextInt(49, 52),
                 /* confirm= */ true);
-        operator.sendChange(
+        SimulatedOperator.Change change = operator.sendChange(
                 Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue()),
                 CENTER,
                 ApiCall.createCall("POST", "/v1/events").withJson(request));
+        submittedEventIds.add(eventId);
+        model.events.addEnd(change.operation, eventId, requireNonNull(request.end()));
     }
 
     void amendEvent() {
         String eventId = chooseRecentEventId();
         var request = new AmendRequest(
                 drawTargetMegawatts(), random.nextBoolean() ? drawEnd() : null, null, /* confirm= */ true);
-        operator.sendChange(
+        SimulatedOperator.Change change = operator.sendChange(
                 Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null),
                 CENTER,
                 ApiCall.createCall("PATCH", "/v1/events/{event_id}")
                         .withParameter("event_id", eventId)
                         .withJson(request));
+        if (request.end() != null) {
+            model.events.addEnd(change.operation, eventId, request.end());
+        }
+    }
+
+    /** Checks that each event shows the end of a request that was neither refused nor superseded. */
+    void compareEnds() {
+        for (String eventId : submittedEventIds) {
+            operator.fetchJson(
+                    CENTER,
+                    ApiCall.createCall("GET", "/v1/events/{event_id}").withParameter("event_id", eventId),
+                    EventStatus.class,
+                    status -> context.observer()
+                            .checkModelCase(
+                                    Promise.P3,
+                                    model.events.isPossibleEnd(
+                                            eventId, status.event().end(), context.getNowMicros()),
+                                    () -> "event_id=" + eventId + " must not have end="
+                                            + status.event().end()));
+        }
     }
 
     void cancelRecentEvent() {
         cancelEvent(
                 chooseRecentEventId(),
                 chooseSite(0.25),
-                new CancelRequest(random.drawBoolean(0.2) ? random.nextLong(30) : null, null));
+                new CancelRequest(random.drawBoolean(0.2) ? random.nextLong(MAX_RAMP_SECONDS) : null, null));
     }
 
     /** Ends the events that still run, so that each gets a result. */
@@ -92,6 +128,22 @@ final class EventRequests extends RequestSource {
                         .withParameter("event_id", eventId)
                         .withJson(request));
         model.events.addCancel(change.operation, eventId, /* coversReplacements= */ false);
+        change.addCompletionListener(response -> {
+            EventSummary event = response.event();
+            if (response.outcome() == Outcome.ACKNOWLEDGED && event != null) {
+                // An earlier cancel may have had a ramp, and the center's clock may be ahead.
+                Instant latestEnd = Collections.max(List.of(
+                                event.start(), context.getNow(), site.equals(CENTER) ? event.end() : Instant.EPOCH))
+                        .plusSeconds(MAX_RAMP_SECONDS)
+                        .plus(MAX_CLOCK_ERROR);
+                context.observer()
+                        .checkModelCase(
+                                Promise.P4,
+                                !event.hardEnd().isAfter(latestEnd),
+                                () -> "site=" + site + " acknowledged a cancel of event_id=" + eventId
+                                        + " with hard_end=" + event.hardEnd());
+            }
+        });
     }
 
     private Instant drawEnd() {

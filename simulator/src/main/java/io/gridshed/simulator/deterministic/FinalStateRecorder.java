@@ -88,7 +88,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                     checkOwnerHasReading(home, intervalStartMillis, holders);
                 }
                 if (context.model().readings.mayBeReplaced(key)
-                        || (holders.size() > 1 && context.model().readings.mayBeStoredTwice(home.deviceId))) {
+                        || (holders.size() > 1 && context.model().readings.hasLostOwnershipHistory(home.deviceId))) {
                     continue;
                 }
                 if (upload != null) {
@@ -124,7 +124,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         boolean isAtOwner = holders.stream()
                 .map(StoredReadings::registry)
                 .anyMatch(registry -> registry.isOwnedAt(registry.findDeviceIndex(home.deviceId), startMillis));
-        if (!isAtOwner) {
+        if (!isAtOwner && (holders.isEmpty() || !context.model().readings.hasLostOwnershipHistory(home.deviceId))) {
             context.observer()
                     .reportViolation(
                             "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"

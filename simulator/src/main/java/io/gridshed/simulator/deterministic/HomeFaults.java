@@ -22,7 +22,7 @@ final class HomeFaults {
         List<Consumer<SimulatedHome>> faults = List.of(
                 this::rebootDevice,
                 SimulatedHome::toggleOptOut,
-                home -> impairLink(home, new Impairment(1, 0, null)),
+                this::disconnectHome,
                 home -> impairLink(home, new Impairment(random.nextDouble(0.6), random.nextDouble(0.6), null)));
         context.repeatDuringFaults(
                 0,
@@ -40,6 +40,10 @@ final class HomeFaults {
         homes.stream()
                 .filter(_ -> random.drawBoolean(0.25))
                 .forEach(home -> impairLink(home, new Impairment(0, 0, nodeId)));
+    }
+
+    void disconnectHome(SimulatedHome home) {
+        impairLink(home, new Impairment(1, 0, null));
     }
 
     private void rebootDevice(SimulatedHome home) {

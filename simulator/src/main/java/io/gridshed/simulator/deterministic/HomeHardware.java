@@ -41,6 +41,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     private @Nullable DesiredState runningCurtailment;
     private long energyMillijoules;
     private long meteredMillis;
+    private long unauthorizedFromMillis = Long.MAX_VALUE;
 
     /** @param startMillis the device's clock at the start of the run */
     HomeHardware(SimulationContext context, String deviceId, long startMillis) {
@@ -57,6 +58,15 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
 
     final DesiredState getAppliedState() {
         return appliedState;
+    }
+
+    final boolean hasReadingBefore(long timeMillis) {
+        return !unacknowledgedReadings.headMap(timeMillis).isEmpty();
+    }
+
+    /** Sets from which interval on the device has sent its readings only with a revoked key. */
+    final void setUnauthorizedFromMillis(long timeMillis) {
+        unauthorizedFromMillis = timeMillis;
     }
 
     final void recordRow(DeviceLogKind kind, @Nullable DesiredState state, long requestSentMicros) {
@@ -125,6 +135,9 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
                 .values();
         for (Reading reading : readings) {
             context.observer().countCase(Coverage.READING_ACKNOWLEDGED);
+            if (reading.intervalStartMillis() >= unauthorizedFromMillis) {
+                context.observer().reportViolation("device_id=" + deviceId + " uploaded a reading with a revoked key");
+            }
             context.model()
                     .readings
                     .addUpload(

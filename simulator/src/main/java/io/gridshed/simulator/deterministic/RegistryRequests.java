@@ -142,10 +142,10 @@ final class RegistryRequests extends RequestSource {
             home.awaitInstaller();
             SimulatedCluster.REGIONS.forEach(
                     region -> operator.recordPossibleChange(Description.ofMove(List.of(home.deviceId), region)));
-            removeDevice(
-                    home,
-                    () -> enrollAgain(
-                            home, SimulatedCluster.REGIONS, () -> installCredentials(home, /* isNewUnit= */ false)));
+            Runnable enrollment = () ->
+                    enrollAgain(home, SimulatedCluster.REGIONS, () -> installCredentials(home, /* isNewUnit= */ false));
+            long removalMillis = context.getNow().minusSeconds(2).toEpochMilli();
+            removeDevice(home, random.nextBoolean() ? enrollment : () -> awaitUploads(home, removalMillis, enrollment));
         }
     }
 
@@ -166,7 +166,8 @@ final class RegistryRequests extends RequestSource {
         sendDeviceRequest("rotate_keys", "/v1/key-rotations", home).addCompletionListener(response -> {
             if (response.outcome() == Outcome.ACKNOWLEDGED) {
                 context.observer().countCase(Coverage.KEY_ROTATED);
-                operator.runLater(20 * EventQueue.SECOND, () -> installCredentials(home, random.nextBoolean()));
+                home.recordKeyRevocation();
+                operator.runLater(drawMaxAbsenceMicros(), () -> installCredentials(home, random.nextBoolean()));
             } else {
                 operator.retryLater("key rotation of " + home.deviceId, () -> rotateUntilAcknowledged(home));
             }
@@ -197,7 +198,21 @@ final class RegistryRequests extends RequestSource {
         context.observer().countCaseIf(home.isCurtailed(), Coverage.CURTAILED_DEVICE_REMOVED);
         SimulatedOperator.Change change = sendDeviceRequest("remove_devices", "/v1/device-removals", home);
         model.registry.addWrite(change.operation, home.deviceId, RegistryModel.REGION, "");
-        change.addCompletionListener(_ -> operator.runLater(15 * EventQueue.SECOND, nextStep));
+        change.addCompletionListener(_ -> operator.runLater(drawMaxAbsenceMicros(), nextStep));
+    }
+
+    /** A removed device can still upload the readings that began before its removal. */
+    private void awaitUploads(SimulatedHome home, long removalMillis, Runnable nextStep) {
+        if (home.hasReadingBefore(removalMillis) && !model.readings.hasLostOwnershipHistory(home.deviceId)) {
+            operator.retryLater(
+                    "uploads of the removed " + home.deviceId, () -> awaitUploads(home, removalMillis, nextStep));
+        } else {
+            nextStep.run();
+        }
+    }
+
+    private long drawMaxAbsenceMicros() {
+        return Math.max(15 * EventQueue.SECOND, random.drawBoolean(0.3) ? context.getRemainingFaultMicros() : 0);
     }
 
     private void enrollAgain(SimulatedHome home, List<String> regions, Runnable nextStep) {

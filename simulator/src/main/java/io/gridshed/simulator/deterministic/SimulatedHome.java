@@ -20,6 +20,8 @@ import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import io.gridshed.simulator.fleet.runtime.DeviceClock;
 import io.gridshed.simulator.history.DeviceLogKind;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One device that runs the production agent, with its clock, its power and its link. */
@@ -41,6 +43,9 @@ final class SimulatedHome extends HomeHardware {
 
     /** The region that sent the applied state. */
     private String commandingRegion = "";
+
+    /** By node process: an index of its control log that follows the acknowledged revocation of the installed key. */
+    private final Map<CellProgram, Long> revocationIndexes = new HashMap<>();
 
     private long wakeUpMicros = Long.MAX_VALUE;
     private boolean isRecordedAsOnline = true;
@@ -107,6 +112,13 @@ final class SimulatedHome extends HomeHardware {
         recordLinkState();
     }
 
+    void recordKeyRevocation() {
+        for (String region : SimulatedCluster.REGIONS) {
+            long index = cluster.getCellState(region).getAppliedIndex();
+            cluster.getCellPrograms(region).forEach(program -> revocationIndexes.put(program, index));
+        }
+    }
+
     /** @param isNewUnit whether the opt-out state and its counter start again */
     void installCredentials(DeviceCredentials newCredentials, boolean isNewUnit) {
         boolean hadPower = hasPower();
@@ -114,6 +126,7 @@ final class SimulatedHome extends HomeHardware {
             cutPower();
         }
         credentials = newCredentials;
+        revocationIndexes.clear();
         isAwaitingInstaller = false;
         if (isNewUnit) {
             storeState(
@@ -182,6 +195,12 @@ final class SimulatedHome extends HomeHardware {
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         context.observer().writeTrace(() -> deviceId + " sends " + kind + " to " + node.host());
+        CellProgram program = cluster.getCellProgram(node);
+        if ((kind == MessageKind.UPLOAD || kind == MessageKind.BACKLOG_UPLOAD)
+                && impairment.lossProbability() < 1
+                && program.getState().getAppliedIndex() < revocationIndexes.getOrDefault(program, Long.MAX_VALUE)) {
+            setUnauthorizedFromMillis(getRecordedUntilMillis());
+        }
         network.sendToNode(this, node.host(), () -> cluster.getCellProgram(node), kind, datagram.toByteArray());
     }
 

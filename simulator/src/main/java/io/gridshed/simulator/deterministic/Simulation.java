@@ -99,8 +99,8 @@ public final class Simulation {
                 context, cluster, operator, context.random().shuffleItems(homes), new ArrayList<>());
         var workload = new Workload(dependencies);
         homesByRegion.forEach(workload.registry::enrollDevices);
-        workload.startRequests();
         var homeFaults = new HomeFaults(context, homes);
+        workload.startRequests(homeFaults);
         homeFaults.startFaults();
         new ServerFaults(context, cluster, homeFaults).startFaults();
         context.queue().runFor(context.parameters().faultMicros());
@@ -113,6 +113,7 @@ public final class Simulation {
         if (isConverged) {
             checker.compareReplicas(root.resolve("final"));
             new DeviceComparison(dependencies).compareDevices();
+            workload.events.compareEnds();
             awaitCompletion(checker::findOperatorWork);
             if (context.parameters().hasResults()) {
                 settleEvents(workload, checker);

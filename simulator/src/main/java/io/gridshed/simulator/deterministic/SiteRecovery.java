@@ -53,7 +53,7 @@ final class SiteRecovery extends RequestSource {
     }
 
     void loseSite() {
-        String site = chooseSite(context.parameters().hasResults() ? 0 : 0.6);
+        String site = chooseSite(0.6);
         isEnrolled |= SimulatedCluster.REGIONS.stream()
                 .allMatch(region -> cluster.getCellState(region).getRegistry().getDeviceCount() >= homes.size() / 2);
         if (isRecovering || !isEnrolled || (site.equals(CENTER) && !backups.containsKey(CENTER))) {
@@ -102,7 +102,7 @@ final class SiteRecovery extends RequestSource {
         backup.restoreInto(center);
         center.recoverFromCells(cells, context.getNow().toEpochMilli(), "Restored from a backup");
         LogGroup log = cluster.getCenter().getFirst().logs.getFirst();
-        log.recreateLog(log.writeBackup(center, backup.lastIndex()));
+        log.recreateLog(log.writeBackup(center, backup.lastIndex(), backup.startMillis()));
         cluster.getCenter().forEach(SimulatedServer::startReplacement);
         finishRecovery(CENTER, Coverage.CENTER_RESTORED);
     }
@@ -119,10 +119,12 @@ final class SiteRecovery extends RequestSource {
             state.getEvents()
                     .forEach(event -> operator.recordPossibleChange(
                             Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null)));
-            state.detachFromCell(backup.lastIndex() + 1);
+            LogBackup readings = requireNonNull(readingsBackups.get(region));
+            state.detachFromCell(backup.lastIndex() + 1, readings.startMillis());
             logs.getFirst()
-                    .recreateLog(logs.getFirst().writeBackup(new ControlStateMachine(state), backup.lastIndex() + 1));
-            logs.getLast().recreateLog(readingsBackups.get(region));
+                    .recreateLog(logs.getFirst()
+                            .writeBackup(new ControlStateMachine(state), backup.lastIndex() + 1, backup.startMillis()));
+            logs.getLast().recreateLog(readings);
         }
         context.observer().writeTrace(() -> "site=" + region + " is replaced from backup=" + backup);
         cluster.getCell(region).forEach(SimulatedServer::startReplacement);

@@ -28,7 +28,7 @@ final class Workload extends RequestSource {
         recovery = new SiteRecovery(dependencies, registry);
     }
 
-    void startRequests() {
+    void startRequests(HomeFaults homeFaults) {
         context.queue().scheduleTask(START_DELAY_MICROS, events::submitEvent);
         List<Runnable> actions = List.of(
                 events::submitEvent,
@@ -47,6 +47,7 @@ final class Workload extends RequestSource {
                 () -> random.chooseItem(actions).run());
 
         openAdr.createProgram();
+        repeatInSomeSeeds(0.4, 12, () -> chooseHomes(homes).forEach(homeFaults::disconnectHome));
         repeatInSomeSeeds(0.6, 20, registry::updateDevices);
         repeatInSomeSeeds(0.4, 8, registry::moveDevices);
         repeatInSomeSeeds(0.3, 4, registry::changeProgram);

@@ -109,8 +109,8 @@ public final class LogGroup {
         }
     }
 
-    public LogBackup writeBackup(StateMachine stateMachine, long lastIndex) {
-        return new LogBackup(lastIndex, writeSnapshot(stateMachine.captureSnapshot()));
+    public LogBackup writeBackup(StateMachine stateMachine, long lastIndex, long startMillis) {
+        return new LogBackup(lastIndex, startMillis, writeSnapshot(stateMachine.captureSnapshot()));
     }
 
     /** Creates the log anew on all members, which are powered off: from {@code backup}, or empty if that is null. */

@@ -95,7 +95,8 @@ public final class SimulatedLog implements ReplicatedLog {
 
     /** Writes a snapshot that holds every entry committed before the call. */
     public CompletableFuture<LogBackup> createBackup() {
-        return readBarrier().thenApply(_ -> group.writeBackup(stateMachine, applied.index()));
+        long startMillis = process.getTrueMicros() / 1000;
+        return readBarrier().thenApply(_ -> group.writeBackup(stateMachine, applied.index(), startMillis));
     }
 
     @Override

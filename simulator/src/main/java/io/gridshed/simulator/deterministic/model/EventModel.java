@@ -1,5 +1,8 @@
 package io.gridshed.simulator.deterministic.model;
 
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +15,19 @@ public final class EventModel {
 
     private final List<Cancel> cancels = new ArrayList<>();
     private final Map<String, Long> firstChangeMicros = new HashMap<>();
+    private final Map<String, Register<Instant>> ends = new HashMap<>();
+
+    public void addEnd(Operation operation, String eventId, Instant end) {
+        ends.computeIfAbsent(eventId, _ -> new Register<>(end)).addWrite(operation, end);
+    }
+
+    /** Returns whether an event that no cancel has named may have {@code end} at {@code nowMicros}. */
+    public boolean isPossibleEnd(String eventId, Instant end, long nowMicros) {
+        return cancels.stream().anyMatch(cancel -> cancel.eventId().equals(eventId))
+                || requireNonNull(ends.get(eventId))
+                        .findCommittedValues(nowMicros, nowMicros)
+                        .contains(end);
+    }
 
     public void addCancel(Operation operation, String eventId, boolean coversReplacements) {
         cancels.add(new Cancel(operation, eventId, coversReplacements));

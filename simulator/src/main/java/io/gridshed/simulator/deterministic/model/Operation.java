@@ -29,7 +29,11 @@ public final class Operation {
         if (outcome == Outcome.ACKNOWLEDGED || outcome == Outcome.PENDING) {
             committedMicros = Math.min(committedMicros, nowMicros);
         }
-        isRefused |= outcome == Outcome.REFUSED && committedMicros == NEVER;
+        // A pending amend is refused later if it reaches no region in time.
+        if (outcome == Outcome.REFUSED && !isAcknowledged()) {
+            isRefused = true;
+            committedMicros = NEVER;
+        }
         effectiveRegions.forEach(region -> effectiveMicrosByRegion.putIfAbsent(region, nowMicros));
     }
 

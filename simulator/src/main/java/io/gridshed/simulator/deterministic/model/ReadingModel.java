@@ -54,8 +54,8 @@ public final class ReadingModel {
         return !getCorrections(key).listWrites().isEmpty();
     }
 
-    /** Returns whether a region may have stored the device's readings for a former owner that no longer knew it. */
-    public boolean mayBeStoredTwice(String deviceId) {
+    /** Returns whether a lost cell may have been the only one that knew when it owned the device. */
+    public boolean hasLostOwnershipHistory(String deviceId) {
         Set<String> regions = registry.findRegions(deviceId);
         return regions.size() > 1 && !Collections.disjoint(regions, rebuildMicrosByRegion.keySet());
     }

@@ -39,6 +39,8 @@ public final class ReferenceModel {
     }
 
     public void checkCurtailments() {
+        // A rebuilt cell can number no release for a device that has left it.
+        contacts.removeIf(contact -> readings.hasLostOwnershipHistory(contact.deviceId()));
         for (Curtailment curtailment : Iterables.concat(transmissions, contacts)) {
             long cancelMicros = events.findCancelMicros(curtailment.eventId(), curtailment.region());
             report.checkCase(
