@@ -119,6 +119,7 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
     [
       manifest.missing_regions.length > 0 &&
         renderCallout("critical", `These totals lack ${manifest.missing_regions.join(", ")}.`),
+      regions.map((regional) => renderLostPeriod(context, regional.manifest)),
       renderFigures([
         [
           "Verified shed",
@@ -207,5 +208,20 @@ export function renderSupersededNotice({ event_id: event, version }, versions, p
       renderLink(`version ${newestVersion}`, pageName, { ...parameters, event, version: newestVersion }),
       ".",
     ])
+  );
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.RegionalManifest} manifest
+ */
+function renderLostPeriod(context, { region, lost_period: period }) {
+  const timeZone = context.getTimeZone(region);
+  return (
+    period &&
+    renderCallout(
+      "critical",
+      `Region ${region} lost its commands from ${timeZone.formatDateTime(period.start)} to ${timeZone.formatDateTime(period.end)} in a rebuild or restore, so any shed of that period is not credited.`,
+    )
   );
 }

@@ -3,7 +3,7 @@
 import { html } from "../core/dom.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { EventCatalog } from "../model/event-catalog.js";
-import { renderLink, renderPageHeader, renderPanel, renderTable } from "../views/components.js";
+import { renderBadge, renderLink, renderPageHeader, renderPanel, renderTable } from "../views/components.js";
 import { PagedList } from "../views/paged-list.js";
 import { createVersionColumns } from "../views/result-columns.js";
 
@@ -44,7 +44,17 @@ export function createResultsPage(context) {
             "Results",
             items.map((version) => version.event),
             [
-              ["Event", ({ manifest }) => renderEvent(manifest.event_id), "wrap"],
+              [
+                "Event",
+                ({ manifest, hash }) => [
+                  renderEvent(manifest.event_id),
+                  items.some(
+                    ({ event, regions }) =>
+                      event.hash === hash && regions.some((regional) => regional.manifest.lost_period),
+                  ) && renderBadge("critical", "Lacks a period"),
+                ],
+                "wrap",
+              ],
               ["Version", ({ manifest }) => String(manifest.version), "number"],
               ...createVersionColumns(context),
             ],

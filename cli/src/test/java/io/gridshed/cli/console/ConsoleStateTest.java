@@ -444,6 +444,21 @@ class ConsoleStateTest {
                 .contains(",2,south,");
     }
 
+    @Test
+    void marksAResultThatLacksAPeriodLostInARebuild() {
+        tab.editResponses(
+                "**/results{,?*}",
+                body -> body.findParents("rows_root")
+                        .getLast()
+                        .withObject("/lost_period")
+                        .put("start", "2027-07-01T22:00:00Z")
+                        .put("end", "2027-07-01T22:30:00Z"));
+        tab.clickLink("Results");
+        tab.awaitText("main", "Lacks a period");
+        tab.clickLink("Peak settled");
+        tab.awaitText("main", "Region south lost its commands from 2027-07-01 17:00:00 CDT to 2027-07-01 17:30:00 CDT");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "viewer, Overview|Events|Devices|Results|Audit log, ''",
