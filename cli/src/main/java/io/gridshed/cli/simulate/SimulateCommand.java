@@ -39,6 +39,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Print every fault, request, commit and device message.")
     private boolean isTraced;
 
+    @Option(names = "--fail-fast", description = "Stop after the first seed that fails.")
+    private boolean shouldFailFast;
+
     private static final class Seeds {
         @Option(names = "--seed", paramLabel = "N", description = "Run one seed, and print the hash of its history.")
         long seed;
@@ -56,22 +59,26 @@ public final class SimulateCommand implements Callable<Integer> {
         PrintWriter output = command.commandLine().getOut();
         var summary = new SimulationSummary();
         Stopwatch sinceProgress = Stopwatch.createStarted();
-        selectedSeeds.forEach(seed -> {
-            SimulationResult result = Simulation.runSeed(seed, isTraced ? output::println : null);
-            summary.addResult(result);
-            if (!result.violations().isEmpty()) {
-                output.println(result.describeFailure());
-            }
-            if (seeds.range == null) {
-                output.println("History hash: " + result.computeHistoryHash());
-            }
-            if (sinceProgress.elapsed().compareTo(PROGRESS_INTERVAL) > 0) {
-                sinceProgress.reset().start();
-                command.commandLine()
-                        .getErr()
-                        .printf("Seeds so far: %d, failed: %d%n", summary.getSeedCount(), summary.getFailedCount());
-            }
-        });
+        selectedSeeds
+                .takeWhile(_ -> !shouldFailFast || summary.getFailedCount() == 0)
+                .forEach(seed -> {
+                    SimulationResult result = Simulation.runSeed(seed, isTraced ? output::println : null);
+                    summary.addResult(result);
+                    if (!result.violations().isEmpty()) {
+                        output.println(result.describeFailure());
+                    }
+                    if (seeds.range == null) {
+                        output.println("History hash: " + result.computeHistoryHash());
+                    }
+                    if (sinceProgress.elapsed().compareTo(PROGRESS_INTERVAL) > 0) {
+                        sinceProgress.reset().start();
+                        command.commandLine()
+                                .getErr()
+                                .printf(
+                                        "Seeds so far: %d, failed: %d%n",
+                                        summary.getSeedCount(), summary.getFailedCount());
+                    }
+                });
         output.print(summary.formatTable());
         output.flush();
         return summary.getFailedCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Comparators;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.operator.AmendRequest;
 import io.gridshed.api.operator.CancelRequest;
@@ -15,12 +16,12 @@ import io.gridshed.api.operator.Scope;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
+import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.scenario.OperatorStep;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -93,14 +94,40 @@ final class EventRequests extends RequestSource {
                     CENTER,
                     ApiCall.createCall("GET", "/v1/events/{event_id}").withParameter("event_id", eventId),
                     EventStatus.class,
-                    status -> context.observer()
-                            .checkModelCase(
-                                    Promise.P3,
-                                    model.events.isPossibleEnd(
-                                            eventId, status.event().end(), context.getNowMicros()),
-                                    () -> "event_id=" + eventId + " must not have end="
-                                            + status.event().end()));
+                    status -> checkEnds(status.event()));
         }
+    }
+
+    private void checkEnds(EventSummary event) {
+        context.observer()
+                .checkModelCase(
+                        Promise.P3,
+                        model.events.isPossibleEnd(event.eventId(), event.end(), context.getNowMicros()),
+                        () -> "event_id=" + event.eventId() + " must not have end=" + event.end());
+        long cancelMicros = event.sharesMw().keySet().stream()
+                .mapToLong(region -> model.events.findCancelMicros(event.eventId(), region))
+                .max()
+                .orElse(Operation.NEVER);
+        if (cancelMicros != Operation.NEVER) {
+            checkHardEnd(CENTER, event);
+        }
+    }
+
+    /** Checks an event that is cancelled in all of its regions, possibly with a ramp. */
+    private void checkHardEnd(String site, EventSummary event) {
+        // The center takes a cancel's time from its own clocks.
+        if (site.equals(CENTER) && cluster.getCenter().stream().anyMatch(server -> server.host.hasSteppedWallClock())) {
+            return;
+        }
+        Instant latestEnd = Comparators.max(event.start(), context.getNow())
+                .plusSeconds(MAX_RAMP_SECONDS)
+                .plus(MAX_CLOCK_ERROR);
+        context.observer()
+                .checkModelCase(
+                        Promise.P4,
+                        !event.hardEnd().isAfter(latestEnd),
+                        () -> "site=" + site + " shows the cancelled event_id=" + event.eventId() + " with hard_end="
+                                + event.hardEnd());
     }
 
     void cancelRecentEvent() {
@@ -131,17 +158,7 @@ final class EventRequests extends RequestSource {
         change.addCompletionListener(response -> {
             EventSummary event = response.event();
             if (response.outcome() == Outcome.ACKNOWLEDGED && event != null) {
-                // An earlier cancel may have had a ramp, and the center's clock may be ahead.
-                Instant latestEnd = Collections.max(List.of(
-                                event.start(), context.getNow(), site.equals(CENTER) ? event.end() : Instant.EPOCH))
-                        .plusSeconds(MAX_RAMP_SECONDS)
-                        .plus(MAX_CLOCK_ERROR);
-                context.observer()
-                        .checkModelCase(
-                                Promise.P4,
-                                !event.hardEnd().isAfter(latestEnd),
-                                () -> "site=" + site + " acknowledged a cancel of event_id=" + eventId
-                                        + " with hard_end=" + event.hardEnd());
+                checkHardEnd(site, event);
             }
         });
     }

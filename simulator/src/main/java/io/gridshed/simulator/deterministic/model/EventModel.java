@@ -39,7 +39,7 @@ public final class EventModel {
     }
 
     /** Returns since when the event is cancelled in {@code region}, or {@link Operation#NEVER}. */
-    long findCancelMicros(String eventId, String region) {
+    public long findCancelMicros(String eventId, String region) {
         return cancels.stream()
                 .filter(cancel -> isSameEvent(
                         cancel.eventId(),
