@@ -54,3 +54,13 @@ admits 800 connections, so a bulk source should put many devices in one request.
 
 Acknowledgements are still recorded in order. If an earlier opt-out waits 12.3 s for an offline device, a later revocation is in
 force at once, but answered as `pending`.
+
+## A redirect carried no release
+
+A curtailed device was moved while offline to a region that was cut off. After the cancel it got only redirects. A redirect cannot
+carry a state without a new protocol version, and a push beside it can be lost. So the former region answers with the release until
+the device reports it, and redirects after that.
+
+`history check` missed this for two reasons, and the first fix found only one. It waited for the cancel's acknowledgement by the
+destination, in which the event never ran. With that corrected it still passed a history of release 0.1.0, because releases pushed while
+the device's link was down counted as sent. Only one sent since the link's return counts now.

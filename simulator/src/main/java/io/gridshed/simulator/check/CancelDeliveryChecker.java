@@ -12,7 +12,7 @@ import io.gridshed.simulator.history.LoggedCommand;
 final class CancelDeliveryChecker extends PromiseChecker {
     private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
 
-    /** Whether a state newer than the applied one has entered the device's link. */
+    /** Whether a state newer than the applied one has entered the device's link since that last came up. */
     private final boolean[] hasNewerInTransit;
 
     private final boolean[] isReported;
@@ -41,6 +41,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
                 }
             }
             case LINK_DOWN, REBOOTED -> checkRelease(device, row.timeMicros());
+            case LINK_UP -> hasNewerInTransit[device] = false;
             default -> {}
         }
     }

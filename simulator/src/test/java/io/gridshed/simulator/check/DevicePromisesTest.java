@@ -180,6 +180,16 @@ class DevicePromisesTest {
         }
 
         @Test
+        void detectsReleaseThatWasSentOnlyWhileTheDeviceWasOffline() {
+            createCurtailedHistory(200)
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addRow(40, "n1", LINK_DOWN)
+                    .addRow(52, "n1", TRANSMITTED, createRelease(11))
+                    .addRow(60, "n1", LINK_UP)
+                    .assertViolates("was sent nothing after the cancel", Promise.P4);
+        }
+
+        @Test
         void acceptsOfflineDeviceThatIsSentNoRelease() {
             createCurtailedHistory(200)
                     .cancelEvent(50, ALL_REGIONS)
