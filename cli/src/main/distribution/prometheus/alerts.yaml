@@ -151,6 +151,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses readings."
           runbook: readings-are-refused
+      - alert: GridshedBackgroundTaskFailing
+        expr: increase(gridshed_task_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The task {{ $labels.task }} of {{ $labels.instance }} failed unexpectedly."
+          runbook: a-background-task-fails
       - alert: GridshedDiskNearlyFull
         expr: disk_free_bytes{job="gridshed"} < 0.15 * disk_total_bytes
         for: 5m

@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +91,18 @@ class ArchitectureTest {
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()
                 .callMethod(Instant.class, "now")
+                .check(CLASSES);
+    }
+
+    /** A scheduled executor stores a task's exception in its future, and never runs the task again. */
+    @Test
+    void serversRepeatTasksOnlyThroughTaskRunner() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("api", "region", "center"))
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ScheduledExecutorService.class, ScheduledThreadPoolExecutor.class)
                 .check(CLASSES);
     }
 
