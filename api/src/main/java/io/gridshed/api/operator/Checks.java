@@ -49,7 +49,7 @@ public final class Checks {
                 field + " must have at most " + MAX_TEXT_LENGTH + " characters");
     }
 
-    static void checkRange(String field, @Nullable Number value, double min, double max) {
+    public static void checkRange(String field, @Nullable Number value, double min, double max) {
         if (value != null && !(value.doubleValue() >= min && value.doubleValue() <= max)) {
             throw new InvalidInputException(
                     "%s=%s must be from %s to %s".formatted(field, value, formatNumber(min), formatNumber(max)));

@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
+        subcommands = OverloadCommand.class,
         description = "Run scenarios on this machine, and print reach times, server CPU and memory. Exits with 1 on any"
                 + " violation.")
 public final class BenchCommand implements Callable<Integer> {

@@ -116,26 +116,12 @@ final class RunCommand implements Callable<Integer> {
         Path workDirectory = Files.createDirectories(directory.resolvePath("fleet"));
         try (var client = OperatorClient.connectToSite(directory, ClusterConfig.CENTER)) {
             if (shouldEnroll) {
-                checkClusterIsForSimulation(client);
+                Enrollment.checkClusterIsForSimulation(client);
                 Enrollment.enrollFleet(population, client, workDirectory, this::printProgress);
             }
             return Enrollment.exportCredentials(population, shard, client, workDirectory);
         } catch (ProblemException e) {
             throw new IOException(e.getMessage(), e);
-        }
-    }
-
-    /** Simulated devices in a production cluster would add their shed to real events and results. */
-    private static void checkClusterIsForSimulation(OperatorClient client) {
-        if (client.getHealth().regions().stream()
-                .allMatch(region -> requireNonNullElse(region.deviceCount(), 0) == 0)) {
-            return;
-        }
-        try {
-            client.getDevice(Population.formatDeviceId(0));
-        } catch (ProblemException e) {
-            throw new InvalidInputException(
-                    "--enroll needs a cluster that is empty or has a simulated fleet. " + e.getMessage(), e);
         }
     }
 

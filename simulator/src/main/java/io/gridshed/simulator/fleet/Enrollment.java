@@ -1,5 +1,8 @@
 package io.gridshed.simulator.fleet;
 
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemException;
+import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.gridshed.api.operator.Checks;
@@ -62,6 +65,20 @@ public final class Enrollment {
         addExemptions(client, ExemptionKind.EXEMPTION, population.listDeviceIds(population::isExempt));
         addExemptions(client, ExemptionKind.OPT_OUT, population.listDeviceIds(population::isOptedOut));
         return importTime.elapsed();
+    }
+
+    /** Simulated devices in a production cluster would add their shed to real events and results. */
+    public static void checkClusterIsForSimulation(OperatorClient client) {
+        if (client.getHealth().regions().stream()
+                .allMatch(region -> requireNonNullElse(region.deviceCount(), 0) == 0)) {
+            return;
+        }
+        try {
+            client.getDevice(Population.formatDeviceId(0));
+        } catch (ProblemException e) {
+            throw new InvalidInputException(
+                    "A simulated fleet needs a cluster that is empty or already has one. " + e.getMessage(), e);
+        }
     }
 
     /** Writes the credentials of a shard's devices to a new file that only its owner can read, and returns it. */

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet;
 
+import io.gridshed.protocol.message.DesiredState;
+import java.util.function.BiConsumer;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import java.io.Closeable;
@@ -49,6 +51,9 @@ public interface Fleet extends Closeable {
 
     /** Logs the readings acknowledged so far, so that the history shows what a result requested next must contain. */
     void logAcknowledgedReadings();
+
+    /** Sets what the event loops call with each device identifier and state that a device applies. It must not block. */
+    void setStateListener(BiConsumer<String, DesiredState> listener);
 
     /** Returns the event's state as of the last few milliseconds. */
     EventTruth getEventTruth(String eventId);

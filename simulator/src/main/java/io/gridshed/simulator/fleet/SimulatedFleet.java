@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet;
 
+import io.gridshed.protocol.message.DesiredState;
+import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
 import io.gridshed.api.node.Futures;
 import io.gridshed.simulator.appliance.ApplianceModel;
@@ -148,6 +150,11 @@ public final class SimulatedFleet implements Fleet {
     @Override
     public void recordOperatorChange(long sentMicros) {
         runOnGroups(group -> group.recordOperatorChange(sentMicros));
+    }
+
+    @Override
+    public void setStateListener(BiConsumer<String, DesiredState> listener) {
+        runOnGroups(group -> group.setStateListener(listener));
     }
 
     @Override

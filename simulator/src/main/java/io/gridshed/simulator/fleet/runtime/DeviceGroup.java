@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import io.gridshed.protocol.message.DesiredState;
+import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.simulator.fleet.EventTruth;
@@ -164,6 +166,10 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
 
     public void recordOperatorChange(long sentMicros) {
         context.log().operatorChangeMicros = Math.max(context.log().operatorChangeMicros, sentMicros);
+    }
+
+    public void setStateListener(BiConsumer<String, DesiredState> listener) {
+        context.log().stateListener = listener;
     }
 
     public void logAcknowledgedReadings() {

@@ -63,6 +63,7 @@ final class DeviceRecorder {
         applied = log.states.internState(state);
         isAppliedConfirmed = false;
         addRow(DeviceLogKind.APPLIED, applied.command(), 0);
+        log.stateListener.accept(deviceId, state);
         return isAddition;
     }
 

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import io.gridshed.protocol.message.DesiredState;
+import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.DeviceLogRow;
@@ -18,6 +20,8 @@ final class GroupLog implements Closeable {
     final LoggedStateCache states = new LoggedStateCache();
     /** When the latest cancel, amend or exemption was sent. */
     long operatorChangeMicros;
+
+    BiConsumer<String, DesiredState> stateListener = (_, _) -> {};
 
     private final Closer closer = Closer.create();
 

@@ -1,0 +1,51 @@
+package io.gridshed.cli.bench;
+
+import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import java.io.Closeable;
+import java.util.Deque;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.NodePort;
+import java.nio.channels.SocketChannel;
+/** Connections to one port that send nothing, and stay open until the node closes them. Thread-safe. */
+final class IdleConnections implements Closeable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+    private final InetSocketAddress address;
+    private final Deque<SocketChannel> connections = new ArrayDeque<>();
+
+    IdleConnections(NodeConfig node, NodePort port) {
+        address = new InetSocketAddress(node.publicHost(), node.getPort(port));
+    }
+
+    void openConnection() throws IOException {
+        SocketChannel connection = SocketChannel.open();
+        // A failed connect closes the channel.
+        connection.socket().connect(address, CONNECT_TIMEOUT_MILLIS);
+        connection.configureBlocking(false);
+        synchronized (this) {
+            while (!connections.isEmpty() && isClosedByNode(connections.getFirst())) {
+                connections.removeFirst().close();
+            }
+            connections.addLast(connection);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        for (SocketChannel connection : connections) {
+            connection.close();
+        }
+    }
+
+    /** The only data that a node sends before a handshake is the alert that closes the connection. */
+    private static boolean isClosedByNode(SocketChannel connection) {
+        try {
+            return connection.read(ByteBuffer.allocate(1)) != 0;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.gridshed.cli.bench;
+
+import java.util.ArrayList;
+import java.io.BufferedOutputStream;
+import java.util.concurrent.Callable;
+import java.io.Closeable;
+import com.google.common.io.Closer;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.registry.DeviceFileWriter;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
+import java.time.Duration;
+import io.gridshed.core.format.EnumNames;
+import io.gridshed.api.operator.EventRequest;
+import java.util.concurrent.Executors;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.simulator.fleet.population.Feeder;
+import java.nio.file.Files;
+import java.util.function.Function;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.NodePort;
+import java.util.Objects;
+import io.gridshed.api.operator.OperatorClient;
+import java.nio.file.Path;
+import io.gridshed.simulator.fleet.population.Population;
+import java.util.concurrent.ScheduledExecutorService;
+import io.gridshed.api.operator.Scope;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+/** Opt-outs, status reads, previews, imports and idle connections, spread over the center's nodes until it is closed. */
+final class OperatorLoad implements Closeable {
+    private static final int FLEET_DEVICES_PER_IMPORTED_DEVICE = 10;
+
+    private final Population population;
+    private final HotFeeders feeders;
+    private final List<OperatorClient> clients = new ArrayList<>();
+    private final List<RequestStream> streams = new ArrayList<>();
+    private final Closer closer = Closer.create();
+    private int importCount;
+
+    /** @param getEventId returns the identifier of a hot feeder's running event */
+    OperatorLoad(ClusterDirectory directory, Population population, HotFeeders feeders, Function<Feeder, String> getEventId, LoadOptions options, Path importFile) {
+        this.population = population;
+        this.feeders = feeders;
+        ClusterConfig config = directory.readConfig();
+        List<NodeConfig> centerNodes = config.getSiteNodes(ClusterConfig.CENTER);
+        centerNodes.forEach(node -> clients.add(OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO)));
+        closer.register(() -> clients.forEach(OperatorClient::close));
+
+        startStream("opt-outs", options.optOutsPerSecond, this::sendOptOut);
+        startStream("event status", options.readsPerSecond / 2.0, () -> readEventStatus(getEventId.apply(feeders.chooseFeeder())));
+        startStream("device status", options.readsPerSecond / 2.0, () -> describeRead(chooseClient().getDevice(feeders.chooseDeviceId()).live() != null));
+        startStream("previews", options.previewsPerSecond, this::sendPreview);
+        centerNodes.forEach(node -> startIdleConnections(node, NodePort.HTTPS, options));
+        NodeConfig regionNode = getLoadedRegionNode(config);
+        startIdleConnections(regionNode, NodePort.HTTPS, options);
+        startIdleConnections(regionNode, NodePort.MQTT, options);
+
+        // A node runs one import at a time, so each follows the one before.
+        RequestStream imports = startStream("imports", 0, () -> importDevices(importFile));
+        ScheduledExecutorService importer = Executors.newSingleThreadScheduledExecutor();
+        var _ = importer.scheduleWithFixedDelay(() -> imports.runRequest(System.nanoTime()), 0, 100, TimeUnit.MILLISECONDS);
+        closer.register(importer::close);
+    }
+
+    /** Returns the region node that gets idle connections. */
+    static NodeConfig getLoadedRegionNode(ClusterConfig config) {
+        return config.getSiteNodes(config.getRegionNames().getFirst()).getFirst();
+    }
+
+    List<RequestStream.Summary> listSummaries() {
+        return streams.stream().map(RequestStream::getSummary).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private RequestStream startStream(String name, double ratePerSecond, Callable<String> request) {
+        var stream = new RequestStream(name, ratePerSecond, request);
+        streams.add(stream);
+        closer.register(stream::close);
+        return stream;
+    }
+
+    private void startIdleConnections(NodeConfig node, NodePort port, LoadOptions options) {
+        IdleConnections connections = closer.register(new IdleConnections(node, port));
+        startStream("idle " + port + ", " + node.id(), options.idleConnectionsPerSecond, () -> {
+            connections.openConnection();
+            return "connected";
+        });
+    }
+
+    private OperatorClient chooseClient() {
+        return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+    }
+
+    private String sendOptOut() {
+        var request = ExemptionRequest.ofDevices(ExemptionKind.OPT_OUT, List.of(feeders.chooseDeviceId()), "benchmark");
+        return EnumNames.formatConstant(chooseClient().addExemption(UUID.randomUUID().toString(), request).outcome());
+    }
+
+    /** Half of the reads accept the age that the console accepts. */
+    private String readEventStatus(String eventId) {
+        Duration maxAge = Duration.ofSeconds(ThreadLocalRandom.current().nextBoolean() ? 2 : 0);
+        return describeRead(chooseClient().getEventStatus(eventId, maxAge).unreachableRegions().isEmpty());
+    }
+
+    private String sendPreview() {
+        Feeder feeder = feeders.chooseFeeder();
+        var random = ThreadLocalRandom.current();
+        Scope scope = switch (random.nextInt(20)) {
+            case 0 -> Scope.ALL;
+            case 1 -> new Scope(null, null, null, List.of(DeviceType.ALL.get(random.nextInt(DeviceType.ALL.size()))));
+            case 2, 3 -> new Scope(null, List.of(feeder.substation()), null, null);
+            default -> Scope.ofFeeder(feeder.feederId());
+        };
+        var request = EventRequest.createRequest("preview", scope, 1, Instant.now().plus(Duration.ofHours(1)));
+        return describeRead(chooseClient().previewEvent(request).unreachableRegions().isEmpty());
+    }
+
+    /** The first import enrolls devices that never connect, and each later one changes the rating of all of them. */
+    private String importDevices(Path file) throws IOException {
+        int ratedWatts = 1000 + 100 * (importCount++ % 2);
+        Stream<EnrolledDevice> devices = IntStream.range(0, Math.ceilDiv(population.getDeviceCount(), FLEET_DEVICES_PER_IMPORTED_DEVICE))
+                .mapToObj(device -> new EnrolledDevice(device, population.getRegion(device), DeviceRecord.newBuilder()
+                        .setDeviceId("imported-" + device)
+                        .setRatedWatts(ratedWatts)
+                        .setSubstation(population.getFeeder(device).substation())
+                        .setFeeder(population.getFeeder(device).feederId())
+                        .build()));
+        try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
+            DeviceFileWriter.writeDevices(devices, output);
+        }
+        return EnumNames.formatConstant(Objects.requireNonNull(chooseClient().importDevices(file, /* isDryRun= */ false, _ -> {}).outcome()));
+    }
+
+    private static String describeRead(boolean isComplete) {
+        return isComplete ? "answered" : "region_unreachable";
+    }
+}

@@ -1,0 +1,134 @@
+package io.gridshed.cli.bench;
+
+import java.util.ArrayList;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.config.ClusterDirectory;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.simulator.fleet.population.Feeder;
+import java.util.stream.Gatherers;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import com.google.common.collect.Maps;
+import java.util.Objects;
+import io.gridshed.api.operator.OperatorClient;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.gridshed.api.cluster.Polling;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.api.http.ProblemException;
+import com.google.common.util.concurrent.RateLimiter;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.api.operator.Scope;
+import com.google.common.base.Stopwatch;
+import java.util.UUID;
+/** Runs the probes on a quiet cluster, and again beside feeder events and an {@link OperatorLoad}. */
+final class OverloadBenchmark {
+    private static final double FEEDER_EVENT_MW_PER_DEVICE = 60e-6;
+    private static final double MIN_ONLINE_FRACTION = 0.98;
+    private static final int CONCURRENT_REQUEST_COUNT = 16;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(15);
+    /** Covers a survey and a round of every event, and lets queues reach their steady length. */
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+
+    private final ClusterDirectory directory;
+    private final OperatorClient center;
+    private final Population population;
+    private final LoadOptions options;
+    private final Consumer<String> progress;
+    private final HotFeeders feeders;
+    private final String eventIdSuffix = "-" + Instant.now().getEpochSecond();
+
+    @FunctionalInterface
+    private interface FeederRequest {
+        void sendRequest(Feeder feeder) throws IOException;
+    }
+
+    OverloadBenchmark(ClusterDirectory directory, OperatorClient center, Population population, LoadOptions options, Consumer<String> progress) {
+        this.directory = directory;
+        this.center = center;
+        this.population = population;
+        this.options = options;
+        this.progress = progress;
+        feeders = new HotFeeders(population, options.feederEventCount);
+    }
+
+    OverloadReport runBenchmark(CommandArrivals arrivals, Path workDirectory) throws IOException, InterruptedException {
+        waitUntilOnline();
+        var probes = new Probes(directory, center, arrivals, population.getDeviceCount(), workDirectory);
+        progress.accept("Warming up with one trial");
+        probes.runTrial(new Probes.Samples());
+        OverloadReport.Phase quiet = runPhase("Quiet", probes);
+
+        progress.accept("Creating " + feeders.getFeeders().size() + " feeder events");
+        List<String> failures = new ArrayList<>(sendFeederRequests(this::createFeederEvent));
+        var load = new OperatorLoad(directory, population, feeders, this::getEventId, options, workDirectory.resolve("import.csv"));
+        OverloadReport.Phase loaded;
+        Stopwatch publication = Stopwatch.createUnstarted();
+        try (load) {
+            loaded = runPhase("Loaded", probes);
+            progress.accept("Cancelling the feeder events, and requesting their results");
+            publication.start();
+            Probes.checkCommitted(center.cancelAllEvents(UUID.randomUUID().toString(), CancelRequest.IMMEDIATE));
+            failures.addAll(sendFeederRequests(feeder -> new ResultsClient(center).requestVersion(getEventId(feeder))));
+            publication.stop();
+        }
+        return new OverloadReport(directory.readConfig().getNodeIds(), quiet, loaded, load.listSummaries(), feeders.getFeeders().size(), publication.elapsed(), failures);
+    }
+
+    /** Asks the regions, since other processes may run most of the devices. */
+    private void waitUntilOnline() throws IOException {
+        long expectedCount = IntStream.range(0, population.getDeviceCount()).filter(device -> !population.isPermanentlyOffline(device)).count();
+        RateLimiter progressLimiter = RateLimiter.create(0.2);
+        boolean isOnline = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
+            int onlineCount = center.getHealth().regions().stream().mapToInt(region -> Objects.requireNonNullElse(region.onlineCount(), 0)).sum();
+            if (progressLimiter.tryAcquire()) {
+                progress.accept(onlineCount + " of " + expectedCount + " devices are online");
+            }
+            return onlineCount >= MIN_ONLINE_FRACTION * expectedCount;
+        });
+        if (!isOnline) {
+            throw new IOException("The fleet is not online after " + CONNECT_TIMEOUT.toMinutes() + " minutes. Is every shard running?");
+        }
+    }
+
+    private OverloadReport.Phase runPhase(String name, Probes probes) throws IOException, InterruptedException {
+        Thread.sleep(SETTLING_TIME);
+        var samples = new Probes.Samples();
+        for (int trial = 1; trial <= options.trialCount; trial++) {
+            probes.runTrial(samples);
+            progress.accept("%s trial %d of %d, in ms: %s".formatted(name, trial, options.trialCount,
+                    Maps.transformValues(samples.secondsByName().asMap(), seconds -> Math.round(1000 * Iterables.getLast(seconds)))));
+        }
+        return new OverloadReport.Phase(samples, NodeUsage.measureNodes(directory));
+    }
+
+    private void createFeederEvent(Feeder feeder) throws IOException {
+        double targetMw = FEEDER_EVENT_MW_PER_DEVICE * feeder.fleetFraction() * population.getDeviceCount();
+        Probes.checkCommitted(center.createEvent(getEventId(feeder),
+                Probes.createEventRequest(getEventId(feeder), Scope.ofFeeder(feeder.feederId()), targetMw, EventRequest.DEFAULT_PRIORITY)));
+    }
+
+    /** Sends one request per hot feeder, and describes those that failed. */
+    private List<String> sendFeederRequests(FeederRequest request) {
+        return feeders.getFeeders().stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, feeder -> {
+                    try {
+                        request.sendRequest(feeder);
+                        return Optional.<String>empty();
+                    } catch (IOException | ProblemException e) {
+                        return Optional.of("event_id=" + getEventId(feeder) + ": " + e.getMessage());
+                    }
+                }))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private String getEventId(Feeder feeder) {
+        return feeder.feederId() + eventIdSuffix;
+    }
+}
