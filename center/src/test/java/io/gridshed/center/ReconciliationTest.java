@@ -121,6 +121,20 @@ class ReconciliationTest {
     }
 
     @Test
+    void reportsAnOverloadedRegionNeitherAsUnreachableNorAsARefusal() {
+        var request = EventRequest.createRequest("E1", Scope.ofRegion("north"), 0.5, Instant.now().plus(Duration.ofHours(1)));
+        north.isSheddingQuotes = true;
+
+        assertThatThrownBy(() -> services.events().previewEvent(request))
+                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().status()).isEqualTo(429));
+        assertThatThrownBy(() -> services.events().createEvent(createCaller("create"), request))
+                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().status()).isEqualTo(503));
+
+        north.isSheddingQuotes = false;
+        assertThat(services.events().createEvent(createCaller("create"), request).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
     void answersAPollFromEarlierFiguresUntilAChangeIsAcknowledged() {
         createEvent();
         Duration maxAge = Duration.ofHours(1);

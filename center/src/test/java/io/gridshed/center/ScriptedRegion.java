@@ -29,6 +29,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
+    volatile boolean isSheddingQuotes;
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
@@ -55,6 +56,10 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
+        if (isSheddingQuotes) {
+            observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
+            return;
+        }
         sendResponse(
                 observer,
                 () -> CapacityQuote.newBuilder()

@@ -1,5 +1,8 @@
 package io.gridshed.api.http;
 
+import java.util.function.Supplier;
+import io.gridshed.api.auth.Permission;
+import java.util.function.IntFunction;
 import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.core.time.TimeSource;
 import io.javalin.http.Context;
@@ -16,11 +19,14 @@ final class HttpConnections implements Connection.Listener {
 
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+    /** The rest of the budget is for creates, amends and cancels. */
+    private static final double UNRESERVED_FRACTION = 0.875;
+
     private final ConnectionBudget<EndPoint> budget;
 
-    HttpConnections(TimeSource timeSource) {
+    HttpConnections(TimeSource timeSource, Supplier<ConnectionBudget.Limits> limits) {
         budget = new ConnectionBudget<>(
-                () -> ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()),
+                limits,
                 LOGIN_TIMEOUT,
                 timeSource::getMonotonicNanos,
                 EndPoint::close);
@@ -43,8 +49,8 @@ final class HttpConnections implements Connection.Listener {
     }
 
     /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
-    void startRequest(Context exchange) {
-        if (!budget.tryActivate(getSocketEndPoint(exchange))) {
+    void startRequest(Context exchange, Route route) {
+        if (!budget.tryActivate(getSocketEndPoint(exchange), route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION)) {
             exchange.header("Connection", "close");
         }
     }

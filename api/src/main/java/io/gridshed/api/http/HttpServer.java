@@ -1,5 +1,8 @@
 package io.gridshed.api.http;
 
+import java.util.function.Supplier;
+import java.net.URI;
+import io.gridshed.api.node.ConnectionBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -56,10 +59,10 @@ public final class HttpServer implements AutoCloseable {
     private final HttpConnections connections;
     private final Javalin javalin;
 
-    private HttpServer(NodeContext context, Authenticator authenticator, List<Route> routes) {
+    private HttpServer(NodeContext context, Authenticator authenticator, List<Route> routes, Supplier<ConnectionBudget.Limits> connectionLimits) {
         this.authenticator = authenticator;
         metrics = context.metrics();
-        connections = new HttpConnections(context.timeSource());
+        connections = new HttpConnections(context.timeSource(), connectionLimits);
         javalin = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
@@ -90,6 +93,12 @@ public final class HttpServer implements AutoCloseable {
             Map<String, ReplicatedLog> logs,
             Predicate<String> isTokenRevoked,
             List<Route> routes) {
+        return startServer(context, logs, isTokenRevoked, routes, () -> context.node().isCenter()
+                ? ConnectionBudget.Limits.computeCenterLimits(ConnectionBudget.readOpenFileLimit())
+                : ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()));
+    }
+
+    static HttpServer startServer(NodeContext context, Map<String, ReplicatedLog> logs, Predicate<String> isTokenRevoked, List<Route> routes, Supplier<ConnectionBudget.Limits> connectionLimits) {
         var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
         var admission = new RequestAdmission();
@@ -98,7 +107,7 @@ public final class HttpServer implements AutoCloseable {
                 .toList();
         List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
         allRoutes.addAll(ConsoleFiles.createRoutes());
-        var server = new HttpServer(context, authenticator, allRoutes);
+        var server = new HttpServer(context, authenticator, allRoutes, connectionLimits);
         // Prometheus sees no increase in a series whose first sample is already 1.
         allRoutes.forEach(route -> server.registerTimer(route, 500));
         server.javalin.start();
@@ -157,7 +166,7 @@ public final class HttpServer implements AutoCloseable {
         long maxDiscardedBytes = 0;
         try {
             var request = new Request(exchange, route, authorizeRequest(route, exchange));
-            connections.startRequest(exchange);
+            connections.startRequest(exchange, route);
             maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());

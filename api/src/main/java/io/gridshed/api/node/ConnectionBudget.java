@@ -22,6 +22,7 @@ import java.util.function.Supplier;
  */
 public final class ConnectionBudget<C> {
     private static final int MIN_RESERVED_FILE_COUNT = 512;
+    private static final int MAX_PENDING_COUNT = 1000;
 
     private final Supplier<Limits> limitsSupplier;
     private final Duration loginTimeout;
@@ -34,7 +35,12 @@ public final class ConnectionBudget<C> {
     /** The most connections of a port that have not authenticated, and that have. */
     public record Limits(int pendingCount, int authenticatedCount) {
         public static Limits computeHttpsLimits(int openFileLimit) {
-            return new Limits(openFileLimit / 80, openFileLimit / 25);
+            return new Limits(Math.min(MAX_PENDING_COUNT, openFileLimit / 80), openFileLimit / 25);
+        }
+
+        /** A center node has no devices, so its operators get more. */
+        public static Limits computeCenterLimits(int openFileLimit) {
+            return new Limits(computeHttpsLimits(openFileLimit).pendingCount(), openFileLimit / 4);
         }
 
         /** MQTT gets what remains after HTTPS and a reserve for logs, snapshots and connections between nodes. */
@@ -75,8 +81,13 @@ public final class ConnectionBudget<C> {
      *
      * @return false if the budget is in use, or the connection has been closed
      */
-    public synchronized boolean tryActivate(C connection) {
-        if (activeConnections.size() >= limitsSupplier.get().authenticatedCount()
+    public boolean tryActivate(C connection) {
+        return tryActivate(connection, 1);
+    }
+
+    /** As {@link #tryActivate(Object)}, but only while less than {@code budgetFraction} of the budget is in use. */
+    public synchronized boolean tryActivate(C connection, double budgetFraction) {
+        if (activeConnections.size() >= budgetFraction * limitsSupplier.get().authenticatedCount()
                 || (pendingSinceNanos.remove(connection) == null && !idleConnections.remove(connection))) {
             return false;
         }

@@ -56,6 +56,15 @@ class ConnectionBudgetTest {
     }
 
     @Test
+    void keepsTheReservedPartOfTheBudgetFree() {
+        addActiveConnection("reader");
+        List.of("second-reader", "dispatcher").forEach(budget::addConnection);
+
+        assertThat(budget.tryActivate("second-reader", 0.5)).isFalse();
+        assertThat(budget.tryActivate("dispatcher")).isTrue();
+    }
+
+    @Test
     void followsALoweredLimit() {
         List.of("first", "second").forEach(this::addActiveConnection);
         limits = new Limits(1, 1);

@@ -1,5 +1,7 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.core.region.EventPriorities;
+import io.grpc.Status;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.api.node.Futures;
 import io.gridshed.api.region.proto.DeliverEventResponse;
@@ -49,12 +51,17 @@ public final class RegionLink {
     /** A region that has been silent for the whole call timeout gets only this long, so that it delays no other. */
     private static final Duration CUT_OFF_CALL_TIMEOUT = Duration.ofMillis(500);
 
+    /** Status calls are a second apart, so a longer gap between answers is an interruption. */
+    private static final Duration MAX_CONTACT_GAP = Duration.ofSeconds(3);
+
     private final String region;
     private final SiteCaller client;
     private final TimeSource timeSource;
     private final Duration callTimeout;
     private volatile @Nullable Contact lastContact;
     private volatile boolean isCutOff;
+    /** When the present series of uninterrupted contacts began. */
+    private volatile long contactStartNanos;
 
     /**
      * An answer to a status call.
@@ -92,7 +99,10 @@ public final class RegionLink {
                     callTimeout,
                     HEDGE_DELAY,
                     stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
-            lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSource.getMonotonicNanos());
+            if (!isRecent(lastContact)) {
+ contactStartNanos = timeSource.getMonotonicNanos();
+}
+lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSource.getMonotonicNanos());
             isCutOff = false;
             return status;
         } catch (StatusRuntimeException e) {
@@ -102,7 +112,7 @@ public final class RegionLink {
     }
 
     public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-        return callRegion(getQueryTimeout(), DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
+        return queryRegion(EventPriorities.isPreview(spec) ? HEDGE_DELAY : DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
     }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
@@ -111,11 +121,11 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setAfterRoundNumber(afterRound)
                 .build();
-        return queryRegion(stub -> stub.getEventStatus(request));
+        return queryRegion(HEDGE_DELAY, stub -> stub.getEventStatus(request));
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
-        return queryRegion(stub -> stub.getDeviceStatus(
+        return queryRegion(HEDGE_DELAY, stub -> stub.getDeviceStatus(
                 GetDeviceStatusRequest.newBuilder().setDeviceId(deviceId).build()));
     }
 
@@ -146,12 +156,28 @@ public final class RegionLink {
         return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
     }
 
-    private <R> CompletableFuture<R> queryRegion(Function<RegionControlServiceBlockingStub, R> request) {
-        return callRegion(getQueryTimeout(), HEDGE_DELAY, request);
+    /** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
+    private <R> CompletableFuture<R> queryRegion(Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
+        if (isCutOff) {
+            return callRegion(CUT_OFF_CALL_TIMEOUT, hedgeDelay, request);
+        }
+        long startNanos = timeSource.getMonotonicNanos();
+        return callRegion(callTimeout, hedgeDelay, request).exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE && hasKeptContactSince(startNanos)
+                        ? Status.RESOURCE_EXHAUSTED.withCause(failure).asRuntimeException()
+                        : failure));
     }
 
-    private Duration getQueryTimeout() {
-        return isCutOff ? CUT_OFF_CALL_TIMEOUT : callTimeout;
+    private boolean hasKeptContactSince(long startNanos) {
+        Contact contact = lastContact;
+        return contact != null
+                && contact.sentNanos() - startNanos > 0
+                && contactStartNanos - startNanos < 0
+                && isRecent(contact);
+    }
+
+    private boolean isRecent(@Nullable Contact contact) {
+        return contact != null && timeSource.getMonotonicNanos() - contact.receivedNanos() < MAX_CONTACT_GAP.toNanos();
     }
 
     private <R> CompletableFuture<R> callRegion(

@@ -1,5 +1,6 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.node.Futures;
 import io.gridshed.api.node.NodeContext;
@@ -30,8 +31,9 @@ public final class RegionLinks {
      * The result of calling several regions.
      *
      * @param unreachableRegions the regions whose call failed, other than with {@code NOT_FOUND}
+     * @param overloadedRegions those of them that are in contact, but too busy to answer
      */
-    public record Answers<R>(SortedMap<String, R> byRegion, List<String> unreachableRegions) {}
+    public record Answers<R>(SortedMap<String, R> byRegion, List<String> unreachableRegions, List<String> overloadedRegions) {}
 
     public RegionLinks(NodeContext context, Duration callTimeout) {
         this(context.config().getRegionNames(), context.channels()::getSiteClient, context.timeSource(), callTimeout);
@@ -64,12 +66,23 @@ public final class RegionLinks {
         return link;
     }
 
+    /** As {@link #callRegions}, but fails with status 429 instead of reporting an overloaded region as unreachable. */
+    public <R> Answers<R> readRegions(Collection<String> regions, Function<RegionLink, CompletableFuture<R>> request) {
+        Answers<R> answers = callRegions(regions, request);
+        if (!answers.overloadedRegions().isEmpty()) {
+            throw ProblemType.OVERLOADED.createException(
+                    "regions=" + answers.overloadedRegions() + " are reachable but busy. Retry in a second.");
+        }
+        return answers;
+    }
+
     /** Calls {@code regions} in parallel, and waits until each has answered or timed out. */
     public <R> Answers<R> callRegions(Collection<String> regions, Function<RegionLink, CompletableFuture<R>> request) {
         Map<String, CompletableFuture<R>> calls = new TreeMap<>();
         regions.forEach(region -> calls.put(region, request.apply(getLink(region))));
         SortedMap<String, R> answers = new TreeMap<>();
         List<String> unreachableRegions = new ArrayList<>();
+        List<String> overloadedRegions = new ArrayList<>();
         calls.forEach((region, call) -> {
             try {
                 answers.put(region, Futures.awaitResult(call));
@@ -78,11 +91,13 @@ public final class RegionLinks {
                 if (code != Status.Code.NOT_FOUND) {
                     unreachableRegions.add(region);
                 }
-                if (code != Status.Code.NOT_FOUND && code != Status.Code.UNAVAILABLE) {
+                if (code == Status.Code.RESOURCE_EXHAUSTED) {
+overloadedRegions.add(region);
+} else if (code != Status.Code.NOT_FOUND && code != Status.Code.UNAVAILABLE) {
                     LOG.warn("A call to region={} failed: {}", region, e.getMessage());
                 }
             }
         });
-        return new Answers<>(answers, unreachableRegions);
+        return new Answers<>(answers, unreachableRegions, overloadedRegions);
     }
 }

@@ -128,7 +128,7 @@ final class CenterRegistryReader implements RegistryReader {
     }
 
     private @Nullable RegionDeviceStatus fetchStatus(String deviceId, String region) {
-        return links.callRegions(List.of(region), link -> link.fetchDeviceStatus(deviceId))
+        return links.readRegions(List.of(region), link -> link.fetchDeviceStatus(deviceId))
                 .byRegion()
                 .get(region);
     }

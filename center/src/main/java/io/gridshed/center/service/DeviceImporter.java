@@ -70,10 +70,10 @@ public final class DeviceImporter {
         }
         try (var staged = new StagedImport(context.openTemporaryFile())) {
             List<String> regions = context.config().getRegionNames();
-            if (replica.readCurrentState(state -> state.getOutbox().countItems(regions, Long.MAX_VALUE))
+            if (replica.readCurrentState(state -> state.getOutbox().countEnrollments())
                     > MAX_OUTBOX_ITEM_COUNT) {
                 throw ProblemType.REFUSED.createException(
-                        "More than " + MAX_OUTBOX_ITEM_COUNT + " registry changes are undelivered");
+                        "More than " + MAX_OUTBOX_ITEM_COUNT + " batches of devices are undelivered");
             }
             try (CsvReader reader = CsvReader.openReader(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
                 Set<String> programs = replica
@@ -179,15 +179,15 @@ public final class DeviceImporter {
 
         /** Waits for as long as the regions keep confirming batches. */
         private boolean awaitDelivery(long lastSequence) throws IOException {
-            Function<CenterState, Integer> countPending =
-                    state -> state.getOutbox().countItems(regions, lastSequence);
+            Function<CenterState, Long> computeBacklog =
+                    state -> state.getOutbox().computeBacklog(regions, lastSequence);
             while (true) {
-                int pendingCount = replica.readState(countPending);
-                if (pendingCount == 0) {
+                long backlog = replica.readState(computeBacklog);
+                if (backlog == 0) {
                     return true;
                 }
                 if (!replica.awaitCondition(
-                        settings.exemptionTimeout(), state -> countPending.apply(state) < pendingCount)) {
+                        settings.exemptionTimeout(), state -> computeBacklog.apply(state) < backlog)) {
                     return false;
                 }
                 sendProgress();

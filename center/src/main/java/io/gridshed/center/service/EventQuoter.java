@@ -1,5 +1,8 @@
 package io.gridshed.center.service;
 
+import java.util.concurrent.CompletableFuture;
+import io.grpc.Status;
+import io.gridshed.api.http.ProblemType;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -98,7 +101,8 @@ public final class EventQuoter {
                 .ifPresent(error -> {
                     throw new InvalidInputException(error);
                 });
-        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        EventSpec spec = EventTable.createSpec(draft, Share.getDefaultInstance());
+        RegionLinks.Answers<CapacityQuote> quotes = links.readRegions(scope.regions(), link -> link.fetchQuote(spec));
         Map<String, Double> capacities = Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts);
         Map<String, Long> shares =
                 capacities.isEmpty() ? Map.of() : RegionShares.splitTarget(draft.getTargetWatts(), capacities);
@@ -246,10 +250,19 @@ public final class EventQuoter {
         return new ScopeResolution(regions, errors.stream().findFirst());
     }
 
+    /** Gives an overloaded region a second timeout. Overload never causes a refusal, which would be final for the key. */
     private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
         EventSpec spec =
                 EventTable.createSpec(draft, Share.newBuilder().setRevision(1).build());
-        return links.callRegions(regions, link -> link.fetchQuote(spec));
+        RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(regions, link -> link.fetchQuote(spec)
+                .exceptionallyCompose(failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
+                        ? link.fetchQuote(spec)
+                        : CompletableFuture.failedFuture(failure)));
+        if (quotes.byRegion().isEmpty() && !quotes.overloadedRegions().isEmpty()) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "regions=" + quotes.overloadedRegions() + " are reachable, but too busy to quote. Repeat the request.");
+        }
+        return quotes;
     }
 
     private EventPreview.Region describeQuote(String region, EventScope scope, CapacityQuote quote, long shareWatts) {

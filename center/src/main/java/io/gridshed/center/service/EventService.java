@@ -99,7 +99,7 @@ public final class EventService {
      */
     public EventStatus getEventStatus(String eventId, int afterRound, Duration maxAge) {
         EventRecord event = getEvent(eventId);
-        var answers = links.callRegions(
+        var answers = links.readRegions(
                 event.getSharesMap().keySet(),
                 link -> statusCache.getStatus(
                         link,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * answer serves the next one, so an event that nobody polls costs nothing. Thread-safe.
  */
 final class EventStatusCache {
-    private static final int MAX_ENTRY_COUNT = 256;
+    private static final int MAX_ENTRY_COUNT = 4096;
 
     private final TimeSource timeSource;
     private final LoadingCache<Key, Entry> entries =

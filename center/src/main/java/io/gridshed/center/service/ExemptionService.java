@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ExemptionRequest;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 public final class ExemptionService {
     private final CenterSettings settings;
     private final RequestRunner runner;
+    private final ExemptionAdmission admission = new ExemptionAdmission(ConnectionBudget::readOpenFileLimit);
 
     public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
@@ -24,9 +26,8 @@ public final class ExemptionService {
 
     public OperationResponse addExemption(Caller caller, ExemptionRequest request) {
         Restriction restriction = RegionViews.createRestriction(ClusterConfig.CENTER, caller.requestId(), request);
-        Decision decision = runner.commitRequest(
-                caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction));
-        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+        return admission.runRequest(request.kind(), settings.exemptionTimeout(), deliveryTimeout -> runner.awaitDelivery(
+                runner.commitRequest(caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction)), deliveryTimeout));
     }
 
     public OperationResponse removeExemption(Caller caller, String exemptionId) {

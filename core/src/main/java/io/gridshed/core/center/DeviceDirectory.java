@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import java.util.Map;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -136,19 +137,25 @@ public final class DeviceDirectory {
 
     /** Applies {@link HomeCounts#estimateHomes} to the region's devices in {@code scope}. */
     public long estimateHomeCount(String region, EventScope scope, long candidateCount, long deviceCount) {
-        RoaringBitmap devices = findOwnedDevices(region);
-        if (scope.getSubstationsCount() > 0) {
-            devices.and(table.findDevicesByName(DeviceField.SUBSTATION, scope.getSubstationsList()));
-        }
-        if (scope.getFeedersCount() > 0) {
-            devices.and(table.findDevicesByName(DeviceField.FEEDER, scope.getFeedersList()));
-        }
+        RoaringBitmap devices = findScopeDevices(region, scope);
         if (scope.getDeviceTypesCount() > 0) {
             devices = Bitmaps.filterBitmap(
                     devices,
                     index -> scope.getDeviceTypesList().contains(table.getValue(DeviceField.DEVICE_TYPE, index)));
         }
         return HomeCounts.estimateHomes(table, devices, candidateCount, deviceCount);
+    }
+
+    private RoaringBitmap findScopeDevices(String region, EventScope scope) {
+        int locationIndex = locations.indexOf(createOwnedLocation(region));
+        return Stream.of(
+                        Map.entry(DeviceField.SUBSTATION, scope.getSubstationsList()),
+                        Map.entry(DeviceField.FEEDER, scope.getFeedersList()))
+                .filter(labels -> !labels.getValue().isEmpty())
+                .map(labels -> table.findDevicesByName(labels.getKey(), labels.getValue()))
+                .reduce((first, second) -> RoaringBitmap.and(first, second))
+                .map(labelled -> Bitmaps.filterBitmap(labelled, index -> locationIndexes.getValue(index) == locationIndex))
+                .orElseGet(() -> findOwnedDevices(region));
     }
 
     public String getRegion(int index) {

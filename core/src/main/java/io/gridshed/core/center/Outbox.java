@@ -85,6 +85,22 @@ public final class Outbox {
                 .sum();
     }
 
+    /** Returns the number of items of all regions that enroll devices. */
+    public long countEnrollments() {
+        return itemsByRegion.values().stream().flatMap(items -> items.values().stream()).filter(OutboxItem::hasEnrolledDevices).count();
+    }
+
+    /**
+     * Returns a number that falls whenever one of {@code regions} confirms an item up to {@code maxSequence}, and is 0 once
+     * none remains. Unlike {@link #countItems}, it reads only the first item of each region.
+     */
+    public long computeBacklog(Collection<String> regions, long maxSequence) {
+        return regions.stream()
+                .flatMap(region -> findNextItem(region, 0).stream())
+                .mapToLong(item -> Math.max(0, maxSequence - item.getSequence() + 1))
+                .sum();
+    }
+
     /** Returns the regions in which request {@code requestId} is not yet in effect. */
     public Set<String> findPendingRegions(String requestId) {
         Set<String> regions = new TreeSet<>();
@@ -142,7 +158,10 @@ public final class Outbox {
         itemsByRegion
                 .values()
                 .forEach(items -> items.replaceAll((_, item) -> {
-                    RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
+                    if (!item.hasEnrolledDevices()) {
+return item;
+}
+RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
                     if (!RoaringBitmap.intersects(enrolled, changed)) {
                         return item;
                     }

@@ -106,13 +106,20 @@ public final class DeviceTable {
         RoaringBitmap values = findNameValues(field, names);
         if (field == DeviceField.HOME) {
             return RoaringBitmap.bitmapOf(homeIndex.findDevices(values).stream()
-                    .filter(deviceIndex ->
-                            deviceIndex < publishedCount && getValue(DeviceField.IS_OWNED, deviceIndex) != 0)
+                    .filter(this::isOwned)
                     .toArray());
+        }
+        LabelIndex labelIndex = labelIndexes.get(field);
+        if (labelIndex != null && !values.contains(0)) {
+            return RoaringBitmap.bitmapOf(labelIndex.findDevices(values).stream().filter(this::isOwned).toArray());
         }
         return values.isEmpty()
                 ? new RoaringBitmap()
                 : findOwnedDevices(deviceIndex -> values.contains(getValue(field, deviceIndex)));
+    }
+
+    private boolean isOwned(int deviceIndex) {
+        return deviceIndex < publishedCount && getValue(DeviceField.IS_OWNED, deviceIndex) != 0;
     }
 
     /** Returns, without a scan, the devices whose substation or feeder is one of {@code names}, owned or not. */

@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Decides which devices are an event's candidates, and which of them a round may add. It keeps only caches. One thread at
- * a time may prepare selections; the other methods are thread-safe.
+ * a time may prepare an event's selection; the other methods are thread-safe.
  */
 final class DeviceSelector {
     /** A late stratum needs two controls and two devices to select. An emergency also accepts one without controls. */

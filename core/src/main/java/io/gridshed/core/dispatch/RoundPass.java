@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import java.util.function.Predicate;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -21,16 +22,23 @@ public final class RoundPass {
 
     private final RegionState state;
     private final DispatchSettings settings;
+    private final Predicate<RegionEvent> filter;
     private final Map<String, Integer> attemptedRevisionsByEventId = new HashMap<>();
 
     public RoundPass(RegionState state, DispatchSettings settings) {
+        this(state, settings, _ -> true);
+    }
+
+    /** Creates a pass over only the events that match {@code filter}. */
+    public RoundPass(RegionState state, DispatchSettings settings, Predicate<RegionEvent> filter) {
+        this.filter = filter;
         this.state = state;
         this.settings = settings;
     }
 
     /** Returns the event whose round should run now, or nothing once the pass is complete. */
     public Optional<RegionEvent> takeNextEvent(long nowMillis) {
-        Optional<RegionEvent> next = state.getEvents().stream()
+        Optional<RegionEvent> next = state.getEvents().stream().filter(filter)
                 .filter(event -> RoundSchedule.isRoundDue(event, nowMillis, settings))
                 .filter(event -> attemptedRevisionsByEventId.getOrDefault(event.getEventId(), 0)
                         < event.getSpec().getRevision())
@@ -38,6 +46,11 @@ public final class RoundPass {
         next.ifPresent(event -> attemptedRevisionsByEventId.put(
                 event.getEventId(), event.getSpec().getRevision()));
         return next;
+    }
+
+    /** Returns whether {@code event} is an emergency whose newest revision has had no round. */
+    public static boolean isChangedEmergency(RegionEvent event) {
+        return EventPriorities.isEmergency(event.getSpec()) && event.isRunning() && isChanged(event);
     }
 
     private static boolean isChanged(RegionEvent event) {

@@ -18,7 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Plans the rounds of a region's events from its committed state and the devices' reports. It keeps only caches, so any
- * node can plan the next round. One thread at a time may call {@link #planRound}; the other methods are thread-safe.
+ * node can plan the next round. For each event, one thread at a time may call {@link #planRound};
+ * the other methods are thread-safe.
  */
 public final class RoundPlanner {
     private final RegionState state;

@@ -1,5 +1,8 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.region.EventPriorities;
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
@@ -7,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Keeps the newest survey of the whole region and of one narrower scope, so that a quote and the first round do not wait
+ * Keeps the newest survey of the whole region, of one narrower event and of one narrower preview, so that a quote and the first round do not wait
  * for a scan. A stale survey is safe: the state machine checks eligibility again when it applies a round, and the devices
  * that it omits can join later. Thread-safe.
  */
@@ -24,6 +27,7 @@ final class SurveyCache {
     private final OverlapIndex overlaps;
     private volatile @Nullable Entry regionEntry;
     private volatile @Nullable Entry scopedEntry;
+    private volatile @Nullable Entry previewEntry;
 
     SurveyCache(RegionState state, OverlapIndex overlaps) {
         this.state = state;
@@ -31,10 +35,12 @@ final class SurveyCache {
     }
 
     CandidateSurvey getSurvey(DeviceReports reports, EventSpec spec) {
-        Entry entry = isWholeRegion(spec) ? regionEntry : scopedEntry;
-        return entry != null && entry.scope().equals(spec.getScope()) && isCurrent(entry, reports.nowMillis())
-                ? entry.survey()
-                : refreshSurvey(reports, spec);
+        return Stream.of(regionEntry, scopedEntry, previewEntry)
+                .filter(Objects::nonNull)
+                .filter(entry -> entry.scope().equals(spec.getScope()) && isCurrent(entry, reports.nowMillis()))
+                .map(Entry::survey)
+                .findFirst()
+                .orElseGet(() -> refreshSurvey(reports, spec));
     }
 
     CandidateSurvey refreshSurvey(DeviceReports reports, EventSpec spec) {
@@ -47,6 +53,8 @@ final class SurveyCache {
                 CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
+        } else if (EventPriorities.isPreview(spec)) {
+            previewEntry = entry;
         } else {
             scopedEntry = entry;
         }

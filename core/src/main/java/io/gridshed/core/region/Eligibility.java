@@ -43,7 +43,7 @@ final class Eligibility {
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
     RoaringBitmap filterDevices(RoaringBitmap candidates) {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
-        unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId));
+        unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
         unrestricted.andNot(exhaustedDevices);
         return Bitmaps.filterBitmap(unrestricted, this::isEligible);
     }

@@ -8,6 +8,11 @@ public final class EventPriorities {
 
     private EventPriorities() {}
 
+    /** Returns whether a quote is for a preview, which has no revision, and not for an event that is being created. */
+    public static boolean isPreview(EventSpec spec) {
+        return spec.getRevision() == 0;
+    }
+
     public static boolean isEmergency(EventSpec spec) {
         return spec.getPriority() >= MINIMUM_EMERGENCY_PRIORITY;
     }

@@ -251,8 +251,7 @@ public final class RegionStateMachine implements RegionState {
 
     /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
     public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
-        RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId);
-        optedOut.and(devices);
+        RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
         optedOut.or(Bitmaps.filterBitmap(
                 devices, deviceIndex -> isOptedOutLocally(deviceIndex) && registry.isOwned(deviceIndex)));
         return optedOut;

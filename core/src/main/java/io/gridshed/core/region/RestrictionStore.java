@@ -49,6 +49,9 @@ final class RestrictionStore {
 
     private final Map<String, ActiveRestriction> restrictions = new ConcurrentSkipListMap<>();
     private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
+    /** What the present entry adds. A batch of opt-outs then copies each published bitmap only once. */
+    private final Map<Effect, RoaringBitmap> stagedDevicesByEffect = new HashMap<>();
+
     private final Set<String> removedIds = new LinkedHashSet<>();
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
@@ -64,12 +67,12 @@ final class RestrictionStore {
         return devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_EXEMPTION, ""), NO_DEVICES);
     }
 
-    /** Returns a new bitmap of the devices whose opt-out is standing, or names {@code eventId} or an event that it replaces. */
-    RoaringBitmap findOptedOutDevices(String eventId) {
+    /** Returns a new bitmap of the {@code candidates} whose opt-out is standing, or names {@code eventId} or an event that it replaces. */
+    RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap candidates) {
         var devices = new RoaringBitmap();
         Stream.concat(Stream.of(""), events.listWithReplacedIds(eventId).stream())
                 .map(id -> new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, id))
-                .forEach(effect -> devices.or(devicesByEffect.getOrDefault(effect, NO_DEVICES)));
+                .forEach(effect -> devices.or(RoaringBitmap.and(candidates, devicesByEffect.getOrDefault(effect, NO_DEVICES))));
         return devices;
     }
 
@@ -104,8 +107,7 @@ final class RestrictionStore {
         indexLists(added);
         restrictions.put(
                 restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
-        Effect effect = Effect.fromRestriction(merged);
-        devicesByEffect.put(effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), addedDevices));
+        stagedDevicesByEffect.computeIfAbsent(Effect.fromRestriction(merged), _ -> new RoaringBitmap()).or(addedDevices);
         earliestEndMillis = Math.min(earliestEndMillis, getEndMillis(merged));
         return Optional.of(merged);
     }
@@ -197,15 +199,19 @@ final class RestrictionStore {
                 new ActiveRestriction(stored.getRestriction(), Bitmaps.decodeBitmap(stored.getDevices())));
     }
 
-    /** Call this after each entry. Until then, the indexes still include what the entry has removed. */
+    /** Call this after each entry. Until then, the indexes include what the entry has removed, and lack the devices that it has added. */
     void refreshIndexes() {
         if (areIndexesStale) {
             rebuildIndexes();
         }
+        stagedDevicesByEffect.forEach((effect, staged) ->
+                devicesByEffect.put(effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), staged)));
+        stagedDevicesByEffect.clear();
     }
 
     void rebuildIndexes() {
         areIndexesStale = false;
+        stagedDevicesByEffect.clear();
         idsByHome.clear();
         idsByUnownedDevice.clear();
         Map<Effect, RoaringBitmap> rebuilt = new HashMap<>();

@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.region.EventPriorities;
 import static io.gridshed.api.rpc.RpcResponses.completeCall;
 import static io.gridshed.api.rpc.RpcResponses.sendResponse;
 
@@ -44,6 +45,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private final RegionStateMachine state;
     private final StatusReader statusReader;
     private final CapacityQuoter quoter;
+    private final ScanLimit previews = new ScanLimit("previews", 8);
+    private final ScanLimit eventReads = new ScanLimit("event reads", 256);
 
     public RegionControlRpcService(ControlLog control, StatusReader statusReader, CapacityQuoter quoter) {
         this.control = control;
@@ -70,7 +73,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             if (!state.isDispatchEnabled()) {
                 throw createError(Status.FAILED_PRECONDITION, "The cell has no epoch, or is being rebuilt");
             }
-            return quoter.quoteCapacity(spec);
+            return EventPriorities.isPreview(spec) ? previews.runScan(() -> quoter.quoteCapacity(spec)) : quoter.quoteCapacity(spec);
         });
     }
 
@@ -103,8 +106,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             awaitCurrentState();
             // Read before the event, which can then only be newer.
             long appliedIndex = state.getAppliedIndex();
-            return statusReader
-                    .getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber())
+            return eventReads.runScan(() -> statusReader.getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber()))
                     .toBuilder()
                     .setAppliedIndex(appliedIndex)
                     .build();

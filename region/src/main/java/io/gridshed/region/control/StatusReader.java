@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
@@ -27,15 +28,19 @@ public final class StatusReader {
 
     private static final long MAX_COUNT_AGE_MILLIS = 10_000;
 
+    /** An operator's change makes the counts expire this much sooner, but not at once, since thousands may come a second. */
+    private static final int CHANGED_AGE_DIVISOR = 10;
+
     /** @param changeCount the changes that operators had made, at the center and at the region */
     private record DeviceCounts(long changeCount, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
         boolean isCurrent(long currentChangeCount, long nowMillis) {
             long maxAgeMillis = Math.min(ownedCount / DEVICES_PER_MILLISECOND_OF_AGE, MAX_COUNT_AGE_MILLIS);
-            return currentChangeCount == changeCount && Math.abs(nowMillis - timeMillis) < maxAgeMillis;
+            return Math.abs(nowMillis - timeMillis) < maxAgeMillis / (currentChangeCount == changeCount ? 1 : CHANGED_AGE_DIVISOR);
         }
     }
 
     private volatile @Nullable DeviceCounts deviceCounts;
+    private final AtomicBoolean isCounting = new AtomicBoolean();
 
     private final String nodeId;
     private final ControlLog control;
@@ -129,7 +134,10 @@ public final class StatusReader {
 
     private DeviceCounts getDeviceCounts(long changeCount, long nowMillis) {
         DeviceCounts counts = deviceCounts;
-        if (counts == null || !counts.isCurrent(changeCount, nowMillis)) {
+        if (counts != null && (counts.isCurrent(changeCount, nowMillis) || !isCounting.compareAndSet(false, true))) {
+            return counts;
+        }
+        try {
             long onlineSinceMillis = nowMillis - ONLINE_TIMEOUT.toMillis();
             RoaringBitmap owned = state.findOwnedDevices();
             counts = new DeviceCounts(
@@ -139,8 +147,10 @@ public final class StatusReader {
                     countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis),
                     state.findOptedOutDevices("", owned).getCardinality());
             deviceCounts = counts;
+            return counts;
+        } finally {
+            isCounting.set(false);
         }
-        return counts;
     }
 
     private static int countDevices(RoaringBitmap devices, IntPredicate filter) {

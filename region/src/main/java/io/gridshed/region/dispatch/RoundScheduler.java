@@ -1,5 +1,10 @@
 package io.gridshed.region.dispatch;
 
+import io.gridshed.core.dispatch.RoundSchedule;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.api.task.Signal;
@@ -60,6 +65,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private final NodeRuntime runtime;
     private final TaskRunner tasks;
     private final Signal eventChanges;
+    private final Signal emergencyChanges;
+    private final Map<String, Lock> locksByEventId = new ConcurrentHashMap<>();
 
     private int warmedDeviceCount;
 
@@ -72,6 +79,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         this.runtime = runtime;
         tasks = new TaskRunner(runtime, metrics);
         eventChanges = new Signal(runtime.getWaiter());
+        emergencyChanges = new Signal(runtime.getWaiter());
         this.control = control;
         this.observations = observations;
         this.settings = settings;
@@ -102,6 +110,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         control.getState().addListener(new RegionListener() {
             @Override
             public void handleEventChange(RegionEvent event) {
+                if (RoundPass.isChangedEmergency(event)) {
+                    scheduler.emergencyChanges.notifyWaiter();
+                }
                 scheduler.eventChanges.notifyWaiter();
                 LOG.debug(
                         "stage=applied event_id={} revision={} round={}",
@@ -111,6 +122,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             }
         });
         scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::runDueRounds);
+        scheduler.tasks.repeatTask("dispatch-emergencies", Duration.ZERO, scheduler::runEmergencyRounds);
         scheduler.tasks.repeatTask("dispatch-survey", SURVEY_INTERVAL, scheduler::refreshSurvey);
         scheduler.tasks.repeatTask("dispatch-waivers", WAIVER_INTERVAL, scheduler::commitWaivers);
         return scheduler;
@@ -129,20 +141,33 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private void runDueRounds() throws InterruptedException {
         boolean hasRunningEvent = control.getState().getEvents().stream().anyMatch(RegionEvent::isRunning);
         eventChanges.awaitNotification(hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL);
-        var pass = new RoundPass(control.getState(), settings);
+        if (!runPass(new RoundPass(control.getState(), settings))) {
+            eventChanges.awaitNotification(FAILURE_BACKOFF);
+        }
+    }
+
+    /**
+     * Gives a new or changed emergency its round beside the one in progress. The other pass then takes that emergency
+     * too, and so pauses at its lock. It also repeats a round that fails here.
+     */
+    private void runEmergencyRounds() throws InterruptedException {
+        if (emergencyChanges.awaitNotification(SURVEY_INTERVAL)) {
+            var _ = runPass(new RoundPass(control.getState(), settings, RoundPass::isChangedEmergency));
+        }
+    }
+
+    /** Returns false if a round has thrown an exception. */
+    private boolean runPass(RoundPass pass) {
         boolean hasFailed = false;
         while (canDispatch()) {
-            long nowMillis = control.getRegionTimeMillis();
-            Optional<RegionEvent> event = pass.takeNextEvent(nowMillis);
+            Optional<RegionEvent> event = pass.takeNextEvent(control.getRegionTimeMillis());
             if (event.isEmpty()) {
                 break;
             }
             // A failure leaves the assignment as it is, and must not delay the rounds of other events.
-            hasFailed |= !tasks.runGuarded(ROUNDS_TASK, () -> runRound(event.get(), nowMillis));
+            hasFailed |= !tasks.runGuarded(ROUNDS_TASK, () -> runRoundIfDue(event.get().getEventId()));
         }
-        if (hasFailed) {
-            eventChanges.awaitNotification(FAILURE_BACKOFF);
-        }
+        return !hasFailed;
     }
 
     private boolean canDispatch() {
@@ -151,9 +176,19 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 && control.getState().isDispatchEnabled();
     }
 
-    private void runRound(RegionEvent event, long nowMillis) throws InterruptedException {
-        commitRound(planningTimer.record(
-                () -> planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
+    private void runRoundIfDue(String eventId) throws InterruptedException {
+        Lock lock = locksByEventId.computeIfAbsent(eventId, _ -> new ReentrantLock());
+        lock.lockInterruptibly();
+        try {
+            long nowMillis = control.getRegionTimeMillis();
+            RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
+            if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
+                commitRound(planningTimer.record(
+                        () -> planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
+            }
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void commitRound(RoundEntry round) throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.gridshed.region.dispatch;
 
+import java.util.concurrent.locks.ReentrantLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -166,6 +167,27 @@ class RoundSchedulerTest {
                 .until(() -> scheduler.quoteCapacity(next).getCandidateCount() == DEVICE_COUNT);
     }
 
+    @Test
+    void commitsAnEmergencysFirstRoundWhileAnotherRoundIsInProgress() {
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.routineAppendLock.lock();
+        try {
+            control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setEventId("routine")));
+            await().atMost(Duration.ofSeconds(30)).until(control.routineAppendLock::hasQueuedThreads);
+
+            control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setPriority(100)));
+
+            assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+        } finally {
+            control.routineAppendLock.unlock();
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> control.getState().findEvent("routine").orElseThrow().getRoundNumber() == 1);
+        awaitSchedulerPasses();
+        assertThat(getEvent().getRoundNumber()).isOne();
+        assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
     private void startScheduler() {
         scheduler = RoundScheduler.startScheduler(
                 NodeRuntime.SYSTEM, control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
@@ -194,6 +216,7 @@ class RoundSchedulerTest {
 
     private static final class FailingControlPlane extends FakeControlPlane {
         final AtomicInteger remainingFailureCount = new AtomicInteger();
+        final ReentrantLock routineAppendLock = new ReentrantLock();
         final AtomicInteger leaderCheckCount = new AtomicInteger();
         volatile long nowMillis = START_MILLIS;
 
@@ -210,6 +233,10 @@ class RoundSchedulerTest {
 
         @Override
         public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+            if (round.getEventId().equals("routine")) {
+                routineAppendLock.lock();
+                routineAppendLock.unlock();
+            }
             return remainingFailureCount.getAndDecrement() > 0
                     ? CompletableFuture.failedFuture(new IOException("No quorum"))
                     : super.appendRound(round);

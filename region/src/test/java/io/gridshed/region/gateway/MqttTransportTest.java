@@ -1,5 +1,8 @@
 package io.gridshed.region.gateway;
 
+import com.google.common.io.Closer;
+import io.gridshed.api.node.ConnectionBudget;
+import java.net.Socket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -221,6 +224,25 @@ class MqttTransportTest {
         connectDevice(1);
 
         assertThatThrownBy(() -> connectDevice(1)).isInstanceOf(MqttException.class);
+    }
+
+    @Test
+    void admitsADeviceBesideIdleConnectionsAndKeepsTheOneThatIsLoggedIn() throws Exception {
+        Client earlier = connectDevice(0).subscribeToDownlink();
+        var limits = ConnectionBudget.Limits.computeMqttLimits(ConnectionBudget.readOpenFileLimit(), 5);
+        try (Closer closer = Closer.create()) {
+            List<Socket> idleSockets = new ArrayList<>();
+            while (idleSockets.size() < limits.pendingCount() + limits.authenticatedCount() + 20) {
+                idleSockets.add(closer.register(new Socket(node.context().node().publicHost(), node.context().node().getPort(NodePort.MQTT))));
+            }
+
+            assertThat(connectDevice(1).paho.isConnected()).isTrue();
+
+            assertThat(node.context().metrics().get("gridshed.gateway.mqtt.connections").gauge().value())
+                    .isLessThanOrEqualTo(limits.pendingCount() + limits.authenticatedCount());
+            earlier.publishUplink(SYNC);
+            assertThat(earlier.takeDownlink(Downlink.SyncResponse.class).requestId()).isEqualTo(77);
+        }
     }
 
     private Client connectDevice(int deviceIndex) throws MqttException {

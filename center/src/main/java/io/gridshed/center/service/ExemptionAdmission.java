@@ -1,0 +1,43 @@
+package io.gridshed.center.service;
+
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.node.ConnectionBudget;
+import io.gridshed.api.operator.ExemptionKind;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+
+/**
+ * Keeps requests for restrictions from taking all connections of a node. Each holds one until its devices have
+ * confirmed, which takes 12 s if one is offline. Above a limit for its kind, a request is therefore answered as pending
+ * once it is committed. Only opt-outs are ever shed, when commits cannot keep up. Thread-safe.
+ */
+final class ExemptionAdmission {
+    private static final double WAITING_CONNECTION_FRACTION = 0.1;
+    private static final double OPT_OUT_CONNECTION_FRACTION = 0.5;
+
+    private final IntSupplier openFileLimit;
+    private final AtomicInteger optOutCount = new AtomicInteger();
+    private final AtomicInteger exemptionCount = new AtomicInteger();
+
+    ExemptionAdmission(IntSupplier openFileLimit) {
+        this.openFileLimit = openFileLimit;
+    }
+
+    /** Calls {@code request} with the time for which it may wait for its delivery: {@code deliveryTimeout}, or zero. */
+    <T> T runRequest(ExemptionKind kind, Duration deliveryTimeout, Function<Duration, T> request) {
+        int connectionLimit = ConnectionBudget.Limits.computeCenterLimits(openFileLimit.getAsInt()).authenticatedCount();
+        AtomicInteger counter = kind == ExemptionKind.OPT_OUT ? optOutCount : exemptionCount;
+        int runningCount = counter.incrementAndGet();
+        try {
+            if (kind == ExemptionKind.OPT_OUT && runningCount > OPT_OUT_CONNECTION_FRACTION * connectionLimit) {
+                throw ProblemType.OVERLOADED.createException(
+                        "This node is running " + runningCount + " opt-outs, which is its limit. Retry in a second.");
+            }
+            return request.apply(runningCount <= WAITING_CONNECTION_FRACTION * connectionLimit ? deliveryTimeout : Duration.ZERO);
+        } finally {
+            counter.decrementAndGet();
+        }
+    }
+}
