@@ -21,6 +21,7 @@ import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.ProgramLimits;
@@ -50,9 +51,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
@@ -122,16 +125,24 @@ class ReconciliationTest {
 
     @Test
     void reportsAnOverloadedRegionNeitherAsUnreachableNorAsARefusal() {
-        var request = EventRequest.createRequest("E1", Scope.ofRegion("north"), 0.5, Instant.now().plus(Duration.ofHours(1)));
+        var request = EventRequest.createRequest(
+                "E1", Scope.ofRegion("north"), 0.5, Instant.now().plus(Duration.ofHours(1)));
         north.isSheddingQuotes = true;
 
         assertThatThrownBy(() -> services.events().previewEvent(request))
-                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().status()).isEqualTo(429));
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().status()).isEqualTo(429));
         assertThatThrownBy(() -> services.events().createEvent(createCaller("create"), request))
-                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().status()).isEqualTo(503));
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().status()).isEqualTo(503));
 
         north.isSheddingQuotes = false;
-        assertThat(services.events().createEvent(createCaller("create"), request).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(services.events()
+                        .createEvent(createCaller("create"), request)
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     @Test
@@ -372,6 +383,34 @@ class ReconciliationTest {
     }
 
     @Test
+    void keepsAnImportOnlyAFewBatchesAheadOfASlowRegion() throws IOException {
+        var maxPendingCount = new AtomicInteger();
+        var changeCount = new AtomicInteger();
+        north.beforeChange = () -> {
+            if (changeCount.incrementAndGet() <= 3) {
+                north.statusCalls.drainPermits();
+                north.statusCalls.acquireUninterruptibly(3);
+                maxPendingCount.accumulateAndGet(
+                        services.regions().getRegionHealth("north").pendingChangeCount(), Math::max);
+            }
+        };
+
+        assertThat(importTwelveBatches(services).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+
+        assertThat(maxPendingCount).hasValueBetween(1, 8);
+    }
+
+    @Test
+    void commitsAWholeImportWhileItsRegionIsCutOff() throws IOException {
+        north.isReachable = false;
+
+        ImportReport report = importTwelveBatches(shortTimeoutServices);
+
+        assertThat(report.outcome()).isEqualTo(Outcome.PENDING);
+        assertThat(report.committedCount()).isEqualTo(96_000);
+    }
+
+    @Test
     void deliversNothingOfTheWarmUpEvent() throws IOException {
         WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
         createEvent();
@@ -390,6 +429,16 @@ class ReconciliationTest {
         services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
         shortTimeoutServices = CenterServices.createServices(
                 context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
+    }
+
+    private static ImportReport importTwelveBatches(CenterServices center) throws IOException {
+        byte[] file = IntStream.range(0, 96_000)
+                .mapToObj(number -> "d" + number + ",north,battery,6\n")
+                .collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", ""))
+                .getBytes(UTF_8);
+        List<ImportReport> reports = new ArrayList<>();
+        center.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, reports::add);
+        return reports.getLast();
     }
 
     private void createEvent() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -30,6 +31,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
     volatile boolean isSheddingQuotes;
+    volatile Runnable beforeChange = () -> {};
+    final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
@@ -38,6 +41,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
+        statusCalls.release();
         sendResponse(
                 observer,
                 () -> RegionStatus.newBuilder()
@@ -82,6 +86,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
+        beforeChange.run();
         sendResponse(observer, () -> {
             List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
             synchronized (this) {

@@ -1,12 +1,11 @@
 package io.gridshed.api.http;
 
-import java.util.function.Supplier;
 import io.gridshed.api.auth.Permission;
-import java.util.function.IntFunction;
 import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.core.time.TimeSource;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -25,11 +24,7 @@ final class HttpConnections implements Connection.Listener {
     private final ConnectionBudget<EndPoint> budget;
 
     HttpConnections(TimeSource timeSource, Supplier<ConnectionBudget.Limits> limits) {
-        budget = new ConnectionBudget<>(
-                limits,
-                LOGIN_TIMEOUT,
-                timeSource::getMonotonicNanos,
-                EndPoint::close);
+        budget = new ConnectionBudget<>(limits, LOGIN_TIMEOUT, timeSource::getMonotonicNanos, EndPoint::close);
     }
 
     /** Repeats until {@code scheduler} stops. */
@@ -50,7 +45,9 @@ final class HttpConnections implements Connection.Listener {
 
     /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
     void startRequest(Context exchange, Route route) {
-        if (!budget.tryActivate(getSocketEndPoint(exchange), route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION)) {
+        if (!budget.tryActivate(
+                getSocketEndPoint(exchange),
+                route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION)) {
             exchange.header("Connection", "close");
         }
     }

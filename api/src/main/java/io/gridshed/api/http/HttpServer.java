@@ -1,8 +1,5 @@
 package io.gridshed.api.http;
 
-import java.util.function.Supplier;
-import java.net.URI;
-import io.gridshed.api.node.ConnectionBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -17,6 +14,7 @@ import io.gridshed.api.config.NodePort;
 import io.gridshed.api.console.ConsoleFiles;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.replication.ReplicatedLog;
@@ -35,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -59,7 +58,11 @@ public final class HttpServer implements AutoCloseable {
     private final HttpConnections connections;
     private final Javalin javalin;
 
-    private HttpServer(NodeContext context, Authenticator authenticator, List<Route> routes, Supplier<ConnectionBudget.Limits> connectionLimits) {
+    private HttpServer(
+            NodeContext context,
+            Authenticator authenticator,
+            List<Route> routes,
+            Supplier<ConnectionBudget.Limits> connectionLimits) {
         this.authenticator = authenticator;
         metrics = context.metrics();
         connections = new HttpConnections(context.timeSource(), connectionLimits);
@@ -93,12 +96,22 @@ public final class HttpServer implements AutoCloseable {
             Map<String, ReplicatedLog> logs,
             Predicate<String> isTokenRevoked,
             List<Route> routes) {
-        return startServer(context, logs, isTokenRevoked, routes, () -> context.node().isCenter()
-                ? ConnectionBudget.Limits.computeCenterLimits(ConnectionBudget.readOpenFileLimit())
-                : ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()));
+        return startServer(
+                context,
+                logs,
+                isTokenRevoked,
+                routes,
+                () -> context.node().isCenter()
+                        ? ConnectionBudget.Limits.computeCenterLimits(ConnectionBudget.readOpenFileLimit())
+                        : ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()));
     }
 
-    static HttpServer startServer(NodeContext context, Map<String, ReplicatedLog> logs, Predicate<String> isTokenRevoked, List<Route> routes, Supplier<ConnectionBudget.Limits> connectionLimits) {
+    static HttpServer startServer(
+            NodeContext context,
+            Map<String, ReplicatedLog> logs,
+            Predicate<String> isTokenRevoked,
+            List<Route> routes,
+            Supplier<ConnectionBudget.Limits> connectionLimits) {
         var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
         var admission = new RequestAdmission();

@@ -1,38 +1,38 @@
 package io.gridshed.api.http;
 
-import org.junit.jupiter.api.AfterEach;
-import io.gridshed.api.operator.ApiRequest;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import io.gridshed.api.operator.CancelRequest;
-import com.google.common.io.Closer;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.cluster.ClusterLayout;
-import java.util.concurrent.CompletableFuture;
-import io.gridshed.api.node.ConnectionBudget;
-import java.time.Duration;
-import java.io.IOException;
-import io.gridshed.api.config.KeyFiles;
-import java.util.List;
-import java.util.Map;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.config.NodePort;
-import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import io.gridshed.api.auth.Permission;
-import java.net.Socket;
-import java.nio.channels.SocketChannel;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
+import io.gridshed.api.auth.Permission;
+import io.gridshed.api.cluster.ClusterInitializer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.KeyFiles;
+import io.gridshed.api.config.NodePort;
+import io.gridshed.api.node.ConnectionBudget;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.OperatorClient;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Uses real sockets against a server whose budget is 4 connections. */
 @Timeout(120)
@@ -46,7 +46,8 @@ class HttpConnectionsTest {
     @BeforeEach
     void startServer(@TempDir Path dataDirectory) throws IOException {
         directory = ClusterDirectory.locateCluster(dataDirectory);
-        ClusterInitializer.initializeCluster(directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
+        ClusterInitializer.initializeCluster(
+                directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
         context = NodeContext.openContext(directory, "center-1");
         closer.register(context::close);
         List<Route> routes = List.of(
@@ -57,7 +58,8 @@ class HttpConnectionsTest {
                             requestStart.complete(null);
                             return response.join();
                         }));
-        closer.register(HttpServer.startServer(context, Map.of(), _ -> false, routes, () -> new ConnectionBudget.Limits(2, 2))::close);
+        closer.register(HttpServer.startServer(
+                context, Map.of(), _ -> false, routes, () -> new ConnectionBudget.Limits(2, 2))::close);
     }
 
     @AfterEach
@@ -70,11 +72,13 @@ class HttpConnectionsTest {
     void closesIdleConnectionsButNeitherARunningRequestNorANewClient() throws IOException {
         OperatorClient dispatcher = connectClient();
         CompletableFuture<String> running = CompletableFuture.supplyAsync(
-                () -> dispatcher.sendRequest(ApiRequest.createRequest("POST", "/blocking"), String.class), Thread::startVirtualThread);
+                () -> dispatcher.sendRequest(ApiRequest.createRequest("POST", "/blocking"), String.class),
+                Thread::startVirtualThread);
         requestStart.join();
         List<SocketChannel> idleConnections = new ArrayList<>();
         while (idleConnections.size() < 50) {
-            SocketChannel connection = closer.register(SocketChannel.open(context.node().getBindAddress(NodePort.HTTPS)));
+            SocketChannel connection =
+                    closer.register(SocketChannel.open(context.node().getBindAddress(NodePort.HTTPS)));
             connection.configureBlocking(false);
             idleConnections.add(connection);
         }
@@ -89,10 +93,15 @@ class HttpConnectionsTest {
 
     @Test
     void countsAnAbortedBodyAsTheClientsError() throws IOException {
-        try (Socket socket = KeyFiles.createClientContext(directory.getSecrets().getAuthorityCertificateFile()).getSocketFactory().createSocket()) {
+        try (Socket socket = KeyFiles.createClientContext(directory.getSecrets().getAuthorityCertificateFile())
+                .getSocketFactory()
+                .createSocket()) {
             socket.connect(context.node().getBindAddress(NodePort.HTTPS));
-            socket.getOutputStream().write(("POST /echo HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
-                    + directory.getSecrets().readAdministratorToken() + "\r\nExpect: 100-continue\r\nContent-Length: 1000\r\n\r\n").getBytes(UTF_8));
+            socket.getOutputStream()
+                    .write(("POST /echo HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+                                    + directory.getSecrets().readAdministratorToken()
+                                    + "\r\nExpect: 100-continue\r\nContent-Length: 1000\r\n\r\n")
+                            .getBytes(UTF_8));
             assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
             socket.getOutputStream().write('{');
         }
@@ -102,7 +111,14 @@ class HttpConnectionsTest {
     }
 
     private long countEchoResponses(String statusCode) {
-        return context.metrics().find("gridshed.http.requests").tags("route", "/echo", "status", statusCode).timers().stream().mapToLong(Timer::count).sum();
+        return context
+                .metrics()
+                .find("gridshed.http.requests")
+                .tags("route", "/echo", "status", statusCode)
+                .timers()
+                .stream()
+                .mapToLong(Timer::count)
+                .sum();
     }
 
     private OperatorClient connectClient() {

@@ -1,7 +1,5 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.core.region.EventPriorities;
-import io.grpc.Status;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.api.node.Futures;
 import io.gridshed.api.region.proto.DeliverEventResponse;
@@ -19,10 +17,12 @@ import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.region.proto.RoundDevices;
 import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.time.TimeSource;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
@@ -100,9 +100,9 @@ public final class RegionLink {
                     HEDGE_DELAY,
                     stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
             if (!isRecent(lastContact)) {
- contactStartNanos = timeSource.getMonotonicNanos();
-}
-lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSource.getMonotonicNanos());
+                contactStartNanos = timeSource.getMonotonicNanos();
+            }
+            lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSource.getMonotonicNanos());
             isCutOff = false;
             return status;
         } catch (StatusRuntimeException e) {
@@ -112,7 +112,8 @@ lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSo
     }
 
     public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-        return queryRegion(EventPriorities.isPreview(spec) ? HEDGE_DELAY : DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
+        return queryRegion(
+                EventPriorities.isPreview(spec) ? HEDGE_DELAY : DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
     }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
@@ -125,8 +126,11 @@ lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSo
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
-        return queryRegion(HEDGE_DELAY, stub -> stub.getDeviceStatus(
-                GetDeviceStatusRequest.newBuilder().setDeviceId(deviceId).build()));
+        return queryRegion(
+                HEDGE_DELAY,
+                stub -> stub.getDeviceStatus(GetDeviceStatusRequest.newBuilder()
+                        .setDeviceId(deviceId)
+                        .build()));
     }
 
     /** Collects the whole stream, so that a failover cannot repeat a part of it. */
@@ -157,15 +161,18 @@ lastContact = new Contact(status, timeSource.getEpochMillis(), sentNanos, timeSo
     }
 
     /** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
-    private <R> CompletableFuture<R> queryRegion(Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
+    private <R> CompletableFuture<R> queryRegion(
+            Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
         if (isCutOff) {
             return callRegion(CUT_OFF_CALL_TIMEOUT, hedgeDelay, request);
         }
         long startNanos = timeSource.getMonotonicNanos();
-        return callRegion(callTimeout, hedgeDelay, request).exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE && hasKeptContactSince(startNanos)
-                        ? Status.RESOURCE_EXHAUSTED.withCause(failure).asRuntimeException()
-                        : failure));
+        return callRegion(callTimeout, hedgeDelay, request)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE
+                                        && hasKeptContactSince(startNanos)
+                                ? Status.RESOURCE_EXHAUSTED.withCause(failure).asRuntimeException()
+                                : failure));
     }
 
     private boolean hasKeptContactSince(long startNanos) {

@@ -1,7 +1,7 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.node.Futures;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.rpc.SiteCaller;
@@ -33,7 +33,8 @@ public final class RegionLinks {
      * @param unreachableRegions the regions whose call failed, other than with {@code NOT_FOUND}
      * @param overloadedRegions those of them that are in contact, but too busy to answer
      */
-    public record Answers<R>(SortedMap<String, R> byRegion, List<String> unreachableRegions, List<String> overloadedRegions) {}
+    public record Answers<R>(
+            SortedMap<String, R> byRegion, List<String> unreachableRegions, List<String> overloadedRegions) {}
 
     public RegionLinks(NodeContext context, Duration callTimeout) {
         this(context.config().getRegionNames(), context.channels()::getSiteClient, context.timeSource(), callTimeout);
@@ -92,8 +93,8 @@ public final class RegionLinks {
                     unreachableRegions.add(region);
                 }
                 if (code == Status.Code.RESOURCE_EXHAUSTED) {
-overloadedRegions.add(region);
-} else if (code != Status.Code.NOT_FOUND && code != Status.Code.UNAVAILABLE) {
+                    overloadedRegions.add(region);
+                } else if (code != Status.Code.NOT_FOUND && code != Status.Code.UNAVAILABLE) {
                     LOG.warn("A call to region={} failed: {}", region, e.getMessage());
                 }
             }

@@ -29,7 +29,7 @@ public record CenterServices(
         return new CenterServices(
                 new EventService(context.config(), settings, replica, links),
                 new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica),
-                new DeviceImporter(context, settings, replica),
+                new DeviceImporter(context, settings, replica, links),
                 new ExemptionService(settings, replica),
                 new ExemptionImporter(context.config(), settings, replica),
                 new CenterRegistryReader(replica, links),

@@ -9,6 +9,7 @@ import io.gridshed.api.operator.ImportReport;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -41,6 +42,7 @@ public final class DeviceImporter {
     private final NodeContext context;
     private final CenterSettings settings;
     private final CenterReplica replica;
+    private final RegionLinks links;
     private final RequestRunner runner;
     private final int minKeyGeneration;
     private final Semaphore importPermit = new Semaphore(1);
@@ -53,7 +55,8 @@ public final class DeviceImporter {
 
     private record AuditDetail(String fileName, long newCount, long updatedCount) {}
 
-    DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica) {
+    DeviceImporter(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.links = links;
         this.context = context;
         this.settings = settings;
         this.replica = replica;
@@ -70,8 +73,7 @@ public final class DeviceImporter {
         }
         try (var staged = new StagedImport(context.openTemporaryFile())) {
             List<String> regions = context.config().getRegionNames();
-            if (replica.readCurrentState(state -> state.getOutbox().countEnrollments())
-                    > MAX_OUTBOX_ITEM_COUNT) {
+            if (replica.readCurrentState(state -> state.getOutbox().countEnrollments()) > MAX_OUTBOX_ITEM_COUNT) {
                 throw ProblemType.REFUSED.createException(
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " batches of devices are undelivered");
             }
@@ -153,9 +155,12 @@ public final class DeviceImporter {
 
         private void commitBatches(String requestId) throws IOException {
             Deque<Append> inFlight = new ArrayDeque<>();
+            var pacer = new ImportPacer(
+                    replica, regions.stream().map(links::getLink).toList(), settings.quoteTimeout());
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
                 if (inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT) {
                     awaitCommit(inFlight.removeFirst());
+                    pacer.awaitRegions();
                 }
                 var entry = CenterEntry.newBuilder()
                         .setImportDevices(

@@ -1,8 +1,5 @@
 package io.gridshed.center.service;
 
-import java.util.concurrent.CompletableFuture;
-import io.grpc.Status;
-import io.gridshed.api.http.ProblemType;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.EventPreview;
 import io.gridshed.api.operator.EventRequest;
 import io.gridshed.api.operator.RegionViews;
@@ -35,6 +33,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
+import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -254,13 +254,16 @@ public final class EventQuoter {
     private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
         EventSpec spec =
                 EventTable.createSpec(draft, Share.newBuilder().setRevision(1).build());
-        RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(regions, link -> link.fetchQuote(spec)
-                .exceptionallyCompose(failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
-                        ? link.fetchQuote(spec)
-                        : CompletableFuture.failedFuture(failure)));
+        RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(
+                regions,
+                link -> link.fetchQuote(spec)
+                        .exceptionallyCompose(
+                                failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
+                                        ? link.fetchQuote(spec)
+                                        : CompletableFuture.failedFuture(failure)));
         if (quotes.byRegion().isEmpty() && !quotes.overloadedRegions().isEmpty()) {
-            throw ProblemType.UNAVAILABLE.createException(
-                    "regions=" + quotes.overloadedRegions() + " are reachable, but too busy to quote. Repeat the request.");
+            throw ProblemType.UNAVAILABLE.createException("regions=" + quotes.overloadedRegions()
+                    + " are reachable, but too busy to quote. Repeat the request.");
         }
         return quotes;
     }

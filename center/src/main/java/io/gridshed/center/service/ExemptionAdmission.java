@@ -27,7 +27,8 @@ final class ExemptionAdmission {
 
     /** Calls {@code request} with the time for which it may wait for its delivery: {@code deliveryTimeout}, or zero. */
     <T> T runRequest(ExemptionKind kind, Duration deliveryTimeout, Function<Duration, T> request) {
-        int connectionLimit = ConnectionBudget.Limits.computeCenterLimits(openFileLimit.getAsInt()).authenticatedCount();
+        int connectionLimit = ConnectionBudget.Limits.computeCenterLimits(openFileLimit.getAsInt())
+                .authenticatedCount();
         AtomicInteger counter = kind == ExemptionKind.OPT_OUT ? optOutCount : exemptionCount;
         int runningCount = counter.incrementAndGet();
         try {
@@ -35,7 +36,8 @@ final class ExemptionAdmission {
                 throw ProblemType.OVERLOADED.createException(
                         "This node is running " + runningCount + " opt-outs, which is its limit. Retry in a second.");
             }
-            return request.apply(runningCount <= WAITING_CONNECTION_FRACTION * connectionLimit ? deliveryTimeout : Duration.ZERO);
+            return request.apply(
+                    runningCount <= WAITING_CONNECTION_FRACTION * connectionLimit ? deliveryTimeout : Duration.ZERO);
         } finally {
             counter.decrementAndGet();
         }

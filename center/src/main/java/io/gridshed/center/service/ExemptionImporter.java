@@ -191,7 +191,9 @@ public final class ExemptionImporter {
             Duration stallDuration = Duration.ZERO;
             while (stallDuration.compareTo(settings.exemptionTimeout()) < 0) {
                 int pendingCount = replica.readState(countPending);
-                if (replica.awaitCondition(DELIVERY_PROGRESS_INTERVAL, state -> state.getOutbox().computeBacklog(regions, lastSequence) == 0)) {
+                if (replica.awaitCondition(
+                        DELIVERY_PROGRESS_INTERVAL,
+                        state -> state.getOutbox().computeBacklog(regions, lastSequence) == 0)) {
                     break;
                 }
                 stallDuration = replica.readState(countPending) < pendingCount

@@ -1,7 +1,7 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
@@ -26,8 +26,16 @@ public final class ExemptionService {
 
     public OperationResponse addExemption(Caller caller, ExemptionRequest request) {
         Restriction restriction = RegionViews.createRestriction(ClusterConfig.CENTER, caller.requestId(), request);
-        return admission.runRequest(request.kind(), settings.exemptionTimeout(), deliveryTimeout -> runner.awaitDelivery(
-                runner.commitRequest(caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction)), deliveryTimeout));
+        return admission.runRequest(
+                request.kind(),
+                settings.exemptionTimeout(),
+                deliveryTimeout -> runner.awaitDelivery(
+                        runner.commitRequest(
+                                caller,
+                                "add_exemption",
+                                request,
+                                operation -> operation.setAddRestriction(restriction)),
+                        deliveryTimeout));
     }
 
     public OperationResponse removeExemption(Caller caller, String exemptionId) {

@@ -1,20 +1,20 @@
 package io.gridshed.center.reconciliation;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Deque;
-import java.time.Duration;
-import io.gridshed.core.region.proto.EventSpec;
-import java.util.function.Function;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.gridshed.api.region.proto.RegionStatus;
-import io.gridshed.api.rpc.SiteCaller;
-import io.gridshed.core.time.TimeSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.api.region.proto.RegionStatus;
+import io.gridshed.api.rpc.SiteCaller;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.time.TimeSource;
 import io.grpc.Channel;
 import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RegionLinkTest {
     private final Deque<CompletableFuture<Object>> answers = new ArrayDeque<>();
@@ -24,7 +24,8 @@ class RegionLinkTest {
             new SiteCaller() {
                 @Override
                 @SuppressWarnings("unchecked") // Each test queues an answer of the type that its next call returns.
-                public <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+                public <R> CompletableFuture<R> callSiteAsync(
+                        Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
                     return (CompletableFuture<R>) answers.remove();
                 }
             },
@@ -43,7 +44,8 @@ class RegionLinkTest {
 
     @ParameterizedTest
     @CsvSource({"2345, RESOURCE_EXHAUSTED", "'', UNAVAILABLE", "2, UNAVAILABLE", "5, UNAVAILABLE"})
-    void takesATimeoutForOverloadOnlyIfStatusCallsWereAnsweredThroughout(String contactSeconds, Status.Code expectedCode) {
+    void takesATimeoutForOverloadOnlyIfStatusCallsWereAnsweredThroughout(
+            String contactSeconds, Status.Code expectedCode) {
         answerStatusCall();
         nowSeconds = 1;
         var answer = new CompletableFuture<Object>();

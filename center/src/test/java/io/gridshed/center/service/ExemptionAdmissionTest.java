@@ -1,11 +1,12 @@
 package io.gridshed.center.service;
 
-import java.time.Duration;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.http.ProblemException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.ExemptionKind;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class ExemptionAdmissionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(18);
@@ -17,7 +18,9 @@ class ExemptionAdmissionTest {
     void stopsWaitingForDeliveryAndThenShedsOptOuts() {
         assertThat(getTimeoutBesideOptOuts(ExemptionKind.OPT_OUT, 1)).isZero();
         assertThatThrownBy(() -> getTimeoutBesideOptOuts(ExemptionKind.OPT_OUT, 5))
-                .isInstanceOfSatisfying(ProblemException.class, e -> assertThat(e.getProblem().status()).isEqualTo(429));
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().status()).isEqualTo(429));
         assertThat(getTimeoutBesideOptOuts(ExemptionKind.OPT_OUT, 0)).isEqualTo(TIMEOUT);
     }
 
@@ -29,6 +32,7 @@ class ExemptionAdmissionTest {
     private Duration getTimeoutBesideOptOuts(ExemptionKind kind, int optOutCount) {
         return optOutCount == 0
                 ? admission.runRequest(kind, TIMEOUT, timeout -> timeout)
-                : admission.runRequest(ExemptionKind.OPT_OUT, TIMEOUT, _ -> getTimeoutBesideOptOuts(kind, optOutCount - 1));
+                : admission.runRequest(
+                        ExemptionKind.OPT_OUT, TIMEOUT, _ -> getTimeoutBesideOptOuts(kind, optOutCount - 1));
     }
 }

@@ -1,16 +1,18 @@
 package io.gridshed.cli.bench;
 
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.simulator.fleet.population.Population;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
 import java.util.Optional;
-import io.gridshed.simulator.fleet.population.Population;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
+
 /** Records when the simulated devices apply the commands of one event. Thread-safe. */
 final class CommandArrivals {
     private final Population population;
@@ -34,12 +36,27 @@ final class CommandArrivals {
 
         /** Returns when each of {@code regions} had its first curtailment, or nothing if one has none. */
         Optional<Long> findFirstCurtailmentNanos(List<String> regions) {
-            return findLatestNanos(regions, /* isCurtailment= */ true, Comparator.comparingLong(Arrivals::firstNanos).reversed());
+            return findLatestNanos(
+                    regions,
+                    /* isCurtailment= */ true,
+                    Comparator.comparingLong(Arrivals::firstNanos).reversed());
         }
 
         /** The same for a cancel. Opt-outs and rounds release devices too, but the cancel's entry releases the most. */
         Optional<Long> findFirstCancelNanos(List<String> regions) {
-            return findLatestNanos(regions, /* isCurtailment= */ false, Comparator.comparingLong(arrivals -> arrivals.count().sum()));
+            return findLatestNanos(
+                    regions,
+                    /* isCurtailment= */ false,
+                    Comparator.comparingLong(arrivals -> arrivals.count().sum()));
+        }
+
+        /** Returns once the event's commands have grown by at most 2% in two seconds. */
+        void awaitEndOfBurst() throws InterruptedException {
+            long previousCount;
+            do {
+                previousCount = countArrivals();
+                Thread.sleep(Duration.ofSeconds(2));
+            } while (countArrivals() - previousCount > previousCount / 50);
         }
 
         /** Completes with a device that the event curtails, and that the load never opts out. */
@@ -52,7 +69,14 @@ final class CommandArrivals {
             return releasesByDeviceId.computeIfAbsent(deviceId, _ -> new CompletableFuture<>());
         }
 
-        private Optional<Long> findLatestNanos(List<String> regions, boolean isCurtailment, Comparator<Arrivals> preference) {
+        private long countArrivals() {
+            return arrivalsBySource.values().stream()
+                    .mapToLong(arrivals -> arrivals.count().sum())
+                    .sum();
+        }
+
+        private Optional<Long> findLatestNanos(
+                List<String> regions, boolean isCurtailment, Comparator<Arrivals> preference) {
             Map<String, Arrivals> arrivalsByRegion = new HashMap<>();
             arrivalsBySource.forEach((source, arrivals) -> {
                 if (source.isCurtailment() == isCurtailment) {
@@ -60,7 +84,9 @@ final class CommandArrivals {
                 }
             });
             return arrivalsByRegion.keySet().containsAll(regions)
-                    ? arrivalsByRegion.values().stream().map(Arrivals::firstNanos).max(Long::compare)
+                    ? arrivalsByRegion.values().stream()
+                            .map(Arrivals::firstNanos)
+                            .max(Long::compare)
                     : Optional.empty();
         }
     }
@@ -82,8 +108,12 @@ final class CommandArrivals {
             return;
         }
         int device = population.findDevice(deviceId);
-        var source = new Source(population.getRegion(device), state.sequenceNumber().index(), state.isCurtailment());
-        current.arrivalsBySource.computeIfAbsent(source, _ -> new Arrivals(System.nanoTime(), new LongAdder())).count().increment();
+        var source =
+                new Source(population.getRegion(device), state.sequenceNumber().index(), state.isCurtailment());
+        current.arrivalsBySource
+                .computeIfAbsent(source, _ -> new Arrivals(System.nanoTime(), new LongAdder()))
+                .count()
+                .increment();
         CompletableFuture<Long> release = current.releasesByDeviceId.get(deviceId);
         if (!state.isCurtailment() && release != null) {
             release.complete(System.nanoTime());

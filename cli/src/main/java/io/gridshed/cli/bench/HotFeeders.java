@@ -1,15 +1,16 @@
 package io.gridshed.cli.bench;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.gridshed.simulator.fleet.population.Feeder;
-import java.util.stream.IntStream;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.random.WeightedChoice;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.gridshed.simulator.fleet.population.Population;
 import java.util.concurrent.ThreadLocalRandom;
-import io.gridshed.simulator.random.WeightedChoice;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** The largest feeders of a fleet. Requests choose among them by Zipf's law, so the largest is the busiest. Thread-safe. */
 final class HotFeeders {
     private final List<Feeder> feeders;
@@ -25,7 +26,8 @@ final class HotFeeders {
                 .sorted(Comparator.comparingDouble(Feeder::fleetFraction).reversed())
                 .limit(feederCount)
                 .toList();
-        rankChoice = new WeightedChoice<>(IntStream.range(0, feeders.size()).boxed().toList(), rank -> 1.0 / (rank + 1));
+        rankChoice =
+                new WeightedChoice<>(IntStream.range(0, feeders.size()).boxed().toList(), rank -> 1.0 / (rank + 1));
     }
 
     /** Half of the devices are left for medical exemptions, whose release no opt-out may anticipate. */

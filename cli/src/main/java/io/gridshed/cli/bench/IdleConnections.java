@@ -1,14 +1,15 @@
 package io.gridshed.cli.bench;
 
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
-import java.io.Closeable;
-import java.util.Deque;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /** Connections to one port that send nothing, and stay open until the node closes them. Thread-safe. */
 final class IdleConnections implements Closeable {
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;

@@ -5,13 +5,22 @@ import picocli.CommandLine.Option;
 
 /** The size of the operator load. */
 final class LoadOptions {
-    @Option(names = "--trials", paramLabel = "N", description = "Measurements with and without the load (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--trials",
+            paramLabel = "N",
+            description = "Measurements with and without the load (default: ${DEFAULT-VALUE}).")
     int trialCount = 5;
 
-    @Option(names = "--feeder-events", paramLabel = "N", description = "Running events, on the largest feeders (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--feeder-events",
+            paramLabel = "N",
+            description = "Running events, on the largest feeders (default: ${DEFAULT-VALUE}).")
     int feederEventCount = 500;
 
-    @Option(names = "--opt-out-rate", paramLabel = "N", description = "Single opt-outs a second (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--opt-out-rate",
+            paramLabel = "N",
+            description = "Single opt-outs a second (default: ${DEFAULT-VALUE}).")
     int optOutsPerSecond = 2000;
 
     @Option(names = "--read-rate", paramLabel = "N", description = "Status reads a second (default: ${DEFAULT-VALUE}).")
@@ -20,7 +29,11 @@ final class LoadOptions {
     @Option(names = "--preview-rate", paramLabel = "N", description = "Previews a second (default: ${DEFAULT-VALUE}).")
     int previewsPerSecond = 100;
 
-    @Option(names = "--idle-connection-rate", paramLabel = "N", description = "New idle connections a second, on each HTTPS port of the center, and the HTTPS and MQTT ports of one region node (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--idle-connection-rate",
+            paramLabel = "N",
+            description =
+                    "New idle connections a second, on each HTTPS port of the center, and the HTTPS and MQTT ports of one region node (default: ${DEFAULT-VALUE}).")
     int idleConnectionsPerSecond = 500;
 
     void checkOptions() {

@@ -1,27 +1,28 @@
 package io.gridshed.cli.bench;
 
-import java.util.Arrays;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.csv.CsvReader;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import io.gridshed.api.config.KeyFiles;
-import java.util.List;
-import io.netty.handler.codec.mqtt.MqttEncoder;
-import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
+import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+
 /** A device of its own that logs in at one node's MQTT port. */
 final class MqttLogin {
     private static final String DEVICE_ID = "login-probe";
@@ -33,15 +34,18 @@ final class MqttLogin {
     private final byte[] connectPacket;
 
     /** Enrolls the device in the region of {@code node}. */
-    MqttLogin(ClusterDirectory directory, OperatorClient center, NodeConfig node, Path workDirectory) throws IOException {
+    MqttLogin(ClusterDirectory directory, OperatorClient center, NodeConfig node, Path workDirectory)
+            throws IOException {
         this.node = node;
         tls = KeyFiles.createClientContext(directory.getSecrets().getAuthorityCertificateFile());
-        Path deviceFile = Files.writeString(workDirectory.resolve("login-device.csv"),
+        Path deviceFile = Files.writeString(
+                workDirectory.resolve("login-device.csv"),
                 "device_id,region,device_type,rated_kw\n%s,%s,thermostat,1\n".formatted(DEVICE_ID, node.site()));
         center.importDevices(deviceFile, /* isDryRun= */ false, _ -> {});
         var credentials = new ByteArrayOutputStream();
         center.exportCredentials(List.of(DEVICE_ID), credentials);
-        try (var reader = CsvReader.openReader(new ByteArrayInputStream(credentials.toByteArray()), "credentials", List.of("key"))) {
+        try (var reader = CsvReader.openReader(
+                new ByteArrayInputStream(credentials.toByteArray()), "credentials", List.of("key"))) {
             CsvReader.Column key = reader.getColumn("key");
             if (!reader.nextRow()) {
                 throw new IOException("device_id=" + DEVICE_ID + " has no credentials");
@@ -64,7 +68,13 @@ final class MqttLogin {
 
     private static byte[] encodeConnectPacket(String key) {
         var encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
-        encoder.writeOutbound(MqttMessageBuilders.connect().clientId(DEVICE_ID).cleanSession(true).keepAlive(60).username(DEVICE_ID).password(key.getBytes(StandardCharsets.US_ASCII)).build());
+        encoder.writeOutbound(MqttMessageBuilders.connect()
+                .clientId(DEVICE_ID)
+                .cleanSession(true)
+                .keepAlive(60)
+                .username(DEVICE_ID)
+                .password(key.getBytes(StandardCharsets.US_ASCII))
+                .build());
         ByteBuf packet = encoder.readOutbound();
         byte[] bytes = ByteBufUtil.getBytes(packet);
         packet.release();

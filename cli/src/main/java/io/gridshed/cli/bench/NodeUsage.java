@@ -1,29 +1,34 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.cluster.NodeProcesses;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
-import java.time.Duration;
-import java.nio.file.Files;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.OperatorClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.cluster.NodeProcesses;
 import org.jspecify.annotations.Nullable;
-import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import io.gridshed.api.http.ProblemException;
-import java.nio.charset.StandardCharsets;
+
 /**
  * The resources that one node uses.
  *
  * @param heapBytes includes garbage
  * @param logBytes null unless the node's log is in the cluster's directory
  */
-record NodeUsage(double startSeconds, double heapBytes, double openFileCount, @Nullable Long logBytes) {
+record NodeUsage(
+        double startSeconds,
+        double heapBytes,
+        double openFileCount,
+        @Nullable Long logBytes) {
     /** Returns the usage of each node that answers, by its identifier. */
     static Map<String, NodeUsage> measureNodes(ClusterDirectory directory) throws IOException {
         ClusterConfig config = directory.readConfig();
@@ -34,11 +39,13 @@ record NodeUsage(double startSeconds, double heapBytes, double openFileCount, @N
                     InputStream body = client.openResponse(ApiRequest.createRequest("GET", "/metrics"))) {
                 String metrics = new String(body.readAllBytes(), StandardCharsets.UTF_8);
                 Path logFile = processes.getLogFile(node.id());
-                usageByNodeId.put(node.id(), new NodeUsage(
-                        sumSeries(metrics, "process_start_time_seconds"),
-                        sumSeries(metrics, "jvm_memory_used_bytes{area=\"heap\""),
-                        sumSeries(metrics, "process_files_open_files"),
-                        Files.exists(logFile) ? Files.size(logFile) : null));
+                usageByNodeId.put(
+                        node.id(),
+                        new NodeUsage(
+                                sumSeries(metrics, "process_start_time_seconds"),
+                                sumSeries(metrics, "jvm_memory_used_bytes{area=\"heap\""),
+                                sumSeries(metrics, "process_files_open_files"),
+                                Files.exists(logFile) ? Files.size(logFile) : null));
             } catch (ProblemException _) {
                 // The report lists a node without figures as a failure.
             }
@@ -47,7 +54,8 @@ record NodeUsage(double startSeconds, double heapBytes, double openFileCount, @N
     }
 
     private static double sumSeries(String metrics, String prefix) {
-        return metrics.lines().filter(line -> line.startsWith(prefix))
+        return metrics.lines()
+                .filter(line -> line.startsWith(prefix))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .reduce(Double::sum)
                 .orElseThrow(() -> new IllegalStateException("No metric starts with prefix=" + prefix));

@@ -1,41 +1,42 @@
 package io.gridshed.cli.bench;
 
-import java.util.ArrayList;
-import java.io.BufferedOutputStream;
-import java.util.concurrent.Callable;
-import java.io.Closeable;
 import com.google.common.io.Closer;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.registry.DeviceFileWriter;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.protocol.message.DeviceType;
-import java.time.Duration;
-import io.gridshed.core.format.EnumNames;
-import io.gridshed.api.operator.EventRequest;
-import java.util.concurrent.Executors;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.simulator.fleet.population.Feeder;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.gridshed.api.config.NodeConfig;
 import io.gridshed.api.config.NodePort;
-import java.util.Objects;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import io.gridshed.simulator.fleet.population.Population;
-import java.util.concurrent.ScheduledExecutorService;
 import io.gridshed.api.operator.Scope;
-import java.util.stream.Stream;
+import io.gridshed.api.registry.DeviceFileWriter;
+import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+import io.gridshed.core.format.EnumNames;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.simulator.fleet.population.Feeder;
+import io.gridshed.simulator.fleet.population.Population;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Opt-outs, status reads, previews, imports and idle connections, spread over the center's nodes until it is closed. */
 final class OperatorLoad implements Closeable {
     private static final int FLEET_DEVICES_PER_IMPORTED_DEVICE = 10;
@@ -48,7 +49,13 @@ final class OperatorLoad implements Closeable {
     private int importCount;
 
     /** @param getEventId returns the identifier of a hot feeder's running event */
-    OperatorLoad(ClusterDirectory directory, Population population, HotFeeders feeders, Function<Feeder, String> getEventId, LoadOptions options, Path importFile) {
+    OperatorLoad(
+            ClusterDirectory directory,
+            Population population,
+            HotFeeders feeders,
+            Function<Feeder, String> getEventId,
+            LoadOptions options,
+            Path importFile) {
         this.population = population;
         this.feeders = feeders;
         ClusterConfig config = directory.readConfig();
@@ -57,8 +64,15 @@ final class OperatorLoad implements Closeable {
         closer.register(() -> clients.forEach(OperatorClient::close));
 
         startStream("opt-outs", options.optOutsPerSecond, this::sendOptOut);
-        startStream("event status", options.readsPerSecond / 2.0, () -> readEventStatus(getEventId.apply(feeders.chooseFeeder())));
-        startStream("device status", options.readsPerSecond / 2.0, () -> describeRead(chooseClient().getDevice(feeders.chooseDeviceId()).live() != null));
+        startStream(
+                "event status",
+                options.readsPerSecond / 2.0,
+                () -> readEventStatus(getEventId.apply(feeders.chooseFeeder())));
+        startStream(
+                "device status",
+                options.readsPerSecond / 2.0,
+                () -> describeRead(
+                        chooseClient().getDevice(feeders.chooseDeviceId()).live() != null));
         startStream("previews", options.previewsPerSecond, this::sendPreview);
         centerNodes.forEach(node -> startIdleConnections(node, NodePort.HTTPS, options));
         NodeConfig regionNode = getLoadedRegionNode(config);
@@ -68,7 +82,8 @@ final class OperatorLoad implements Closeable {
         // A node runs one import at a time, so each follows the one before.
         RequestStream imports = startStream("imports", 0, () -> importDevices(importFile));
         ScheduledExecutorService importer = Executors.newSingleThreadScheduledExecutor();
-        var _ = importer.scheduleWithFixedDelay(() -> imports.runRequest(System.nanoTime()), 0, 100, TimeUnit.MILLISECONDS);
+        var _ = importer.scheduleWithFixedDelay(
+                () -> imports.runRequest(System.nanoTime()), 0, 100, TimeUnit.MILLISECONDS);
         closer.register(importer::close);
     }
 
@@ -107,13 +122,18 @@ final class OperatorLoad implements Closeable {
 
     private String sendOptOut() {
         var request = ExemptionRequest.ofDevices(ExemptionKind.OPT_OUT, List.of(feeders.chooseDeviceId()), "benchmark");
-        return EnumNames.formatConstant(chooseClient().addExemption(UUID.randomUUID().toString(), request).outcome());
+        return EnumNames.formatConstant(chooseClient()
+                .addExemption(UUID.randomUUID().toString(), request)
+                .outcome());
     }
 
     /** Half of the reads accept the age that the console accepts. */
     private String readEventStatus(String eventId) {
         Duration maxAge = Duration.ofSeconds(ThreadLocalRandom.current().nextBoolean() ? 2 : 0);
-        return describeRead(chooseClient().getEventStatus(eventId, maxAge).unreachableRegions().isEmpty());
+        return describeRead(chooseClient()
+                .getEventStatus(eventId, maxAge)
+                .unreachableRegions()
+                .isEmpty());
     }
 
     private String sendPreview() {
@@ -125,24 +145,32 @@ final class OperatorLoad implements Closeable {
             case 2, 3 -> new Scope(null, List.of(feeder.substation()), null, null);
             default -> Scope.ofFeeder(feeder.feederId());
         };
-        var request = EventRequest.createRequest("preview", scope, 1, Instant.now().plus(Duration.ofHours(1)));
-        return describeRead(chooseClient().previewEvent(request).unreachableRegions().isEmpty());
+        var request =
+                EventRequest.createRequest("preview", scope, 1, Instant.now().plus(Duration.ofHours(1)));
+        return describeRead(
+                chooseClient().previewEvent(request).unreachableRegions().isEmpty());
     }
 
     /** The first import enrolls devices that never connect, and each later one changes the rating of all of them. */
     private String importDevices(Path file) throws IOException {
         int ratedWatts = 1000 + 100 * (importCount++ % 2);
-        Stream<EnrolledDevice> devices = IntStream.range(0, Math.ceilDiv(population.getDeviceCount(), FLEET_DEVICES_PER_IMPORTED_DEVICE))
-                .mapToObj(device -> new EnrolledDevice(device, population.getRegion(device), DeviceRecord.newBuilder()
-                        .setDeviceId("imported-" + device)
-                        .setRatedWatts(ratedWatts)
-                        .setSubstation(population.getFeeder(device).substation())
-                        .setFeeder(population.getFeeder(device).feederId())
-                        .build()));
+        Stream<EnrolledDevice> devices = IntStream.range(
+                        0, Math.ceilDiv(population.getDeviceCount(), FLEET_DEVICES_PER_IMPORTED_DEVICE))
+                .mapToObj(device -> new EnrolledDevice(
+                        device,
+                        population.getRegion(device),
+                        DeviceRecord.newBuilder()
+                                .setDeviceId("imported-" + device)
+                                .setRatedWatts(ratedWatts)
+                                .setSubstation(population.getFeeder(device).substation())
+                                .setFeeder(population.getFeeder(device).feederId())
+                                .build()));
         try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
             DeviceFileWriter.writeDevices(devices, output);
         }
-        return EnumNames.formatConstant(Objects.requireNonNull(chooseClient().importDevices(file, /* isDryRun= */ false, _ -> {}).outcome()));
+        return EnumNames.formatConstant(Objects.requireNonNull(chooseClient()
+                .importDevices(file, /* isDryRun= */ false, _ -> {})
+                .outcome()));
     }
 
     private static String describeRead(boolean isComplete) {

@@ -1,31 +1,32 @@
 package io.gridshed.cli.bench;
 
-import java.util.ArrayList;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.config.ClusterDirectory;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.simulator.fleet.population.Feeder;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import com.google.common.collect.Maps;
-import java.util.Objects;
-import io.gridshed.api.operator.OperatorClient;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.simulator.fleet.population.Population;
-import io.gridshed.api.http.ProblemException;
-import com.google.common.util.concurrent.RateLimiter;
-import io.gridshed.api.results.ResultsClient;
-import io.gridshed.api.operator.Scope;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import io.gridshed.api.cluster.Polling;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.simulator.fleet.population.Feeder;
+import io.gridshed.simulator.fleet.population.Population;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
 /** Runs the probes on a quiet cluster, and again beside feeder events and an {@link OperatorLoad}. */
 final class OverloadBenchmark {
     private static final double FEEDER_EVENT_MW_PER_DEVICE = 60e-6;
@@ -48,7 +49,12 @@ final class OverloadBenchmark {
         void sendRequest(Feeder feeder) throws IOException;
     }
 
-    OverloadBenchmark(ClusterDirectory directory, OperatorClient center, Population population, LoadOptions options, Consumer<String> progress) {
+    OverloadBenchmark(
+            ClusterDirectory directory,
+            OperatorClient center,
+            Population population,
+            LoadOptions options,
+            Consumer<String> progress) {
         this.directory = directory;
         this.center = center;
         this.population = population;
@@ -66,7 +72,8 @@ final class OverloadBenchmark {
 
         progress.accept("Creating " + feeders.getFeeders().size() + " feeder events");
         List<String> failures = new ArrayList<>(sendFeederRequests(this::createFeederEvent));
-        var load = new OperatorLoad(directory, population, feeders, this::getEventId, options, workDirectory.resolve("import.csv"));
+        var load = new OperatorLoad(
+                directory, population, feeders, this::getEventId, options, workDirectory.resolve("import.csv"));
         OverloadReport.Phase loaded;
         Stopwatch publication = Stopwatch.createUnstarted();
         try (load) {
@@ -77,22 +84,34 @@ final class OverloadBenchmark {
             failures.addAll(sendFeederRequests(feeder -> new ResultsClient(center).requestVersion(getEventId(feeder))));
             publication.stop();
         }
-        return new OverloadReport(directory.readConfig().getNodeIds(), quiet, loaded, load.listSummaries(), feeders.getFeeders().size(), publication.elapsed(), failures);
+        return new OverloadReport(
+                directory.readConfig().getNodeIds(),
+                quiet,
+                loaded,
+                load.listSummaries(),
+                feeders.getFeeders().size(),
+                publication.elapsed(),
+                failures);
     }
 
     /** Asks the regions, since other processes may run most of the devices. */
     private void waitUntilOnline() throws IOException {
-        long expectedCount = IntStream.range(0, population.getDeviceCount()).filter(device -> !population.isPermanentlyOffline(device)).count();
+        long expectedCount = IntStream.range(0, population.getDeviceCount())
+                .filter(device -> !population.isPermanentlyOffline(device))
+                .count();
         RateLimiter progressLimiter = RateLimiter.create(0.2);
         boolean isOnline = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
-            int onlineCount = center.getHealth().regions().stream().mapToInt(region -> Objects.requireNonNullElse(region.onlineCount(), 0)).sum();
+            int onlineCount = center.getHealth().regions().stream()
+                    .mapToInt(region -> Objects.requireNonNullElse(region.onlineCount(), 0))
+                    .sum();
             if (progressLimiter.tryAcquire()) {
                 progress.accept(onlineCount + " of " + expectedCount + " devices are online");
             }
             return onlineCount >= MIN_ONLINE_FRACTION * expectedCount;
         });
         if (!isOnline) {
-            throw new IOException("The fleet is not online after " + CONNECT_TIMEOUT.toMinutes() + " minutes. Is every shard running?");
+            throw new IOException("The fleet is not online after " + CONNECT_TIMEOUT.toMinutes()
+                    + " minutes. Is every shard running?");
         }
     }
 
@@ -101,16 +120,27 @@ final class OverloadBenchmark {
         var samples = new Probes.Samples();
         for (int trial = 1; trial <= options.trialCount; trial++) {
             probes.runTrial(samples);
-            progress.accept("%s trial %d of %d, in ms: %s".formatted(name, trial, options.trialCount,
-                    Maps.transformValues(samples.secondsByName().asMap(), seconds -> Math.round(1000 * Iterables.getLast(seconds)))));
+            progress.accept("%s trial %d of %d, in ms: %s"
+                    .formatted(
+                            name,
+                            trial,
+                            options.trialCount,
+                            Maps.transformValues(
+                                    samples.secondsByName().asMap(),
+                                    seconds -> Math.round(1000 * Iterables.getLast(seconds)))));
         }
         return new OverloadReport.Phase(samples, NodeUsage.measureNodes(directory));
     }
 
     private void createFeederEvent(Feeder feeder) throws IOException {
         double targetMw = FEEDER_EVENT_MW_PER_DEVICE * feeder.fleetFraction() * population.getDeviceCount();
-        Probes.checkCommitted(center.createEvent(getEventId(feeder),
-                Probes.createEventRequest(getEventId(feeder), Scope.ofFeeder(feeder.feederId()), targetMw, EventRequest.DEFAULT_PRIORITY)));
+        Probes.checkCommitted(center.createEvent(
+                getEventId(feeder),
+                Probes.createEventRequest(
+                        getEventId(feeder),
+                        Scope.ofFeeder(feeder.feederId()),
+                        targetMw,
+                        EventRequest.DEFAULT_PRIORITY)));
     }
 
     /** Sends one request per hot feeder, and describes those that failed. */

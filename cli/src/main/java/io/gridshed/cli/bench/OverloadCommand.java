@@ -1,29 +1,29 @@
 package io.gridshed.cli.bench;
 
-import java.util.concurrent.Callable;
-import io.gridshed.api.operator.Checks;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
-import java.util.function.Consumer;
+import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.simulator.fleet.Enrollment;
+import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.Shard;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
-import io.gridshed.cli.common.ExitStatus;
-import java.nio.file.Files;
-import io.gridshed.simulator.fleet.Fleet;
-import io.gridshed.simulator.history.HistoryWriter;
-import java.io.IOException;
-import java.util.LinkedHashMap;
 import io.gridshed.simulator.runner.LocalDeployment;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
-import io.gridshed.simulator.runner.ScenarioRunner;
-import io.gridshed.simulator.fleet.Shard;
-import io.gridshed.simulator.fleet.Enrollment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,8 +32,9 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "overload",
-        description = "Time emergencies, cancels, medical exemptions, token revocations and device logins on a quiet"
-                + " cluster, and then under an open-loop operator load. Exits with 1 if one of them fails or a node exits.")
+        description =
+                "Time emergencies, cancels, medical exemptions, token revocations and device logins on a quiet"
+                        + " cluster, and then under an open-loop operator load. Exits with 1 if one of them fails or a node exits.")
 final class OverloadCommand implements Callable<Integer> {
     /** Without link outages, so that the device of a medical exemption is online. */
     private static final Benchmark FLEET = new Benchmark(
@@ -45,10 +46,16 @@ final class OverloadCommand implements Callable<Integer> {
     @Mixin
     private LoadOptions load;
 
-    @Option(names = "--output", paramLabel = "DIR", description = "Receives the cluster and its logs (default: a new temporary directory).")
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description = "Receives the cluster and its logs (default: a new temporary directory).")
     private @Nullable Path outputDirectory;
 
-    @Option(names = "--scenario-dir", paramLabel = "DIR", description = "Holds peak-event.yaml, which defines the fleet (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--scenario-dir",
+            paramLabel = "DIR",
+            description = "Holds peak-event.yaml, which defines the fleet (default: ${DEFAULT-VALUE}).")
     private Path scenarioDirectory = Path.of("scenarios");
 
     @Option(names = "--device-count", paramLabel = "N", description = "Replaces device_count.")
@@ -57,10 +64,16 @@ final class OverloadCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Replaces any key of the scenario.")
     private Map<String, String> valuesByKey = new LinkedHashMap<>();
 
-    @Option(names = "--data-dir", paramLabel = "DIR", description = "Use this running cluster, which must be empty or have a simulated fleet.")
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "Use this running cluster, which must be empty or have a simulated fleet.")
     private @Nullable Path dataDirectory;
 
-    @Option(names = "--shard-count", paramLabel = "N", description = "Run only the devices of shard 0/N. Start the others with 'fleet run'.")
+    @Option(
+            names = "--shard-count",
+            paramLabel = "N",
+            description = "Run only the devices of shard 0/N. Start the others with 'fleet run'.")
     private int shardCount = 1;
 
     @Override
@@ -83,7 +96,8 @@ final class OverloadCommand implements Callable<Integer> {
                 var population = new Population(scenario.getFleetDefinition());
                 var arrivals = new CommandArrivals(population);
                 fleet.setStateListener(arrivals::recordState);
-                OverloadReport report = new OverloadBenchmark(deployment.getDirectory(), center, population, load, progress)
+                OverloadReport report = new OverloadBenchmark(
+                                deployment.getDirectory(), center, population, load, progress)
                         .runBenchmark(arrivals, runDirectory);
                 report.printReport(command.commandLine().getOut());
                 return report.listFailures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;

@@ -1,25 +1,35 @@
 package io.gridshed.cli.bench;
 
-import java.util.ArrayList;
+import com.google.common.math.Quantiles;
+import io.gridshed.cli.operator.TextTable;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.io.PrintWriter;
-import com.google.common.math.Quantiles;
-import io.gridshed.cli.operator.TextTable;
+
 /**
  * The figures of {@code bench overload}.
  *
  * @param publicationTime from the cancel of the feeder events until each request for a result was answered
  */
-record OverloadReport(List<String> nodeIds, Phase quiet, Phase loaded, List<RequestStream.Summary> streams, int feederEventCount, Duration publicationTime, List<String> feederEventFailures) {
+record OverloadReport(
+        List<String> nodeIds,
+        Phase quiet,
+        Phase loaded,
+        List<RequestStream.Summary> streams,
+        int feederEventCount,
+        Duration publicationTime,
+        List<String> feederEventFailures) {
     /** @param usageByNodeId at the end of the phase */
     record Phase(Probes.Samples samples, Map<String, NodeUsage> usageByNodeId) {
         private @Nullable Double findPercentile(String name, int percentile) {
             List<Double> seconds = samples.secondsByName().get(name);
-            return seconds.isEmpty() ? null : Quantiles.percentiles().index(percentile).compute(seconds);
+            return seconds.isEmpty()
+                    ? null
+                    : Quantiles.percentiles().index(percentile).compute(seconds);
         }
     }
 
@@ -42,7 +52,11 @@ record OverloadReport(List<String> nodeIds, Phase quiet, Phase loaded, List<Requ
             table.printTable(out);
             out.println();
         }
-        out.printf(Locale.ROOT, "Results of %d feeder events: %.1f s%n", feederEventCount, publicationTime.toMillis() / 1e3);
+        out.printf(
+                Locale.ROOT,
+                "Results of %d feeder events: %.1f s%n",
+                feederEventCount,
+                publicationTime.toMillis() / 1e3);
         out.println("Failures: " + listFailures().size());
         listFailures().forEach(out::println);
     }
@@ -50,23 +64,46 @@ record OverloadReport(List<String> nodeIds, Phase quiet, Phase loaded, List<Requ
     private TextTable createProbeTable() {
         var table = new TextTable(List.of("probe", "quiet_p50_s", "quiet_max_s", "loaded_p50_s", "loaded_max_s"));
         for (String name : quiet.samples().secondsByName().keySet()) {
-            table.addRow(name, quiet.findPercentile(name, 50), quiet.findPercentile(name, 100), loaded.findPercentile(name, 50), loaded.findPercentile(name, 100));
+            table.addRow(
+                    name,
+                    quiet.findPercentile(name, 50),
+                    quiet.findPercentile(name, 100),
+                    loaded.findPercentile(name, 50),
+                    loaded.findPercentile(name, 100));
         }
         return table;
     }
 
     private TextTable createLoadTable() {
         var table = new TextTable(List.of("load", "p50_s", "p99_s", "outcomes"));
-        streams.forEach(stream -> table.addRow(stream.name(), stream.medianSeconds(), stream.p99Seconds(), stream.outcomes().entrySet()));
+        streams.forEach(stream -> table.addRow(
+                stream.name(),
+                stream.medianSeconds(),
+                stream.p99Seconds(),
+                stream.outcomes().entrySet()));
         return table;
     }
 
     private TextTable createNodeTable() {
-        var table = new TextTable(List.of("node", "quiet_heap_mb", "loaded_heap_mb", "quiet_files", "loaded_files", "quiet_log_bytes", "loaded_log_bytes"));
+        var table = new TextTable(List.of(
+                "node",
+                "quiet_heap_mb",
+                "loaded_heap_mb",
+                "quiet_files",
+                "loaded_files",
+                "quiet_log_bytes",
+                "loaded_log_bytes"));
         quiet.usageByNodeId().forEach((nodeId, before) -> {
             NodeUsage after = loaded.usageByNodeId().get(nodeId);
             if (after != null) {
-                table.addRow(nodeId, Math.round(before.heapBytes() / 1e6), Math.round(after.heapBytes() / 1e6), Math.round(before.openFileCount()), Math.round(after.openFileCount()), before.logBytes(), after.logBytes());
+                table.addRow(
+                        nodeId,
+                        Math.round(before.heapBytes() / 1e6),
+                        Math.round(after.heapBytes() / 1e6),
+                        Math.round(before.openFileCount()),
+                        Math.round(after.openFileCount()),
+                        before.logBytes(),
+                        after.logBytes());
             }
         });
         return table;

@@ -1,48 +1,46 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.operator.ApiRequest;
-import java.util.ArrayList;
-import io.gridshed.api.operator.CancelRequest;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.gridshed.api.auth.Role;
+import io.gridshed.api.cluster.Polling;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.http.ProblemException;
+import io.gridshed.api.http.ProblemType;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.EventRequest;
+import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.operator.Outcome;
+import io.gridshed.api.operator.Scope;
+import io.gridshed.api.operator.TokenDetails;
+import io.gridshed.api.operator.TokenRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import com.google.common.collect.LinkedListMultimap;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
-import io.gridshed.api.config.NodeConfig;
-import java.util.Objects;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import java.nio.file.Path;
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.Scope;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import io.gridshed.api.operator.TokenDetails;
-import io.gridshed.api.operator.TokenRequest;
-import java.util.UUID;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.operator.Outcome;
 
 /** Times the operations that no load may delay, as their clients and devices see them. */
 final class Probes {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    /** Long enough for the commands of a dispatch or a cancel to reach nearly all devices. */
-    private static final Duration BURST_DURATION = Duration.ofSeconds(5);
+
     /** 450 MW from 5M devices. */
     private static final double EMERGENCY_MW_PER_DEVICE = 90e-6;
-
 
     private final ClusterDirectory directory;
     private final ClusterConfig config;
@@ -67,7 +65,13 @@ final class Probes {
         void runProbe(Samples samples) throws IOException, InterruptedException, ExecutionException, TimeoutException;
     }
 
-    Probes(ClusterDirectory directory, OperatorClient center, CommandArrivals arrivals, int deviceCount, Path workDirectory) throws IOException {
+    Probes(
+            ClusterDirectory directory,
+            OperatorClient center,
+            CommandArrivals arrivals,
+            int deviceCount,
+            Path workDirectory)
+            throws IOException {
         this.directory = directory;
         this.center = center;
         this.arrivals = arrivals;
@@ -88,17 +92,21 @@ final class Probes {
 
     /** Returns a confirmed request for an event of one hour. */
     static EventRequest createEventRequest(String eventId, Scope scope, double targetMw, int priority) {
-        return new EventRequest(eventId, null, scope, Math.max(0.001, targetMw), null, null, 3600L, null, null, priority, true);
+        return new EventRequest(
+                eventId, null, scope, Math.max(0.001, targetMw), null, null, 3600L, null, null, priority, true);
     }
 
     /** @throws IOException unless the change is committed for every region */
     static void checkCommitted(OperationResponse response) throws IOException {
-        if ((response.outcome() != Outcome.ACKNOWLEDGED && response.outcome() != Outcome.PENDING) || !response.refusedRegions().isEmpty()) {
-            throw new IOException("outcome=%s refused_regions=%s: %s".formatted(response.outcome(), response.refusedRegions(), response.detail()));
+        if ((response.outcome() != Outcome.ACKNOWLEDGED && response.outcome() != Outcome.PENDING)
+                || !response.refusedRegions().isEmpty()) {
+            throw new IOException("outcome=%s refused_regions=%s: %s"
+                    .formatted(response.outcome(), response.refusedRegions(), response.detail()));
         }
     }
 
-    private void timeEmergency(Samples samples) throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    private void timeEmergency(Samples samples)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
         String eventId = "emergency-" + System.currentTimeMillis();
         List<String> regions = config.getRegionNames();
         CommandArrivals.Recording recording = arrivals.startRecording(eventId);
@@ -106,38 +114,58 @@ final class Probes {
         try {
             long createNanos = System.nanoTime();
             checkCommitted(center.createEvent(eventId, createEventRequest(eventId, Scope.ALL, targetMw, 100)));
-            var _ = Polling.waitUntil(TIMEOUT, () -> recording.findFirstCurtailmentNanos(regions).isPresent());
-            samples.addSample("emergency's first command", createNanos, recording.findFirstCurtailmentNanos(regions)
-                    .orElseThrow(() -> new IOException("A region sent no curtailment for event_id=" + eventId)));
-            Thread.sleep(BURST_DURATION);
+            var _ = Polling.waitUntil(
+                    TIMEOUT, () -> recording.findFirstCurtailmentNanos(regions).isPresent());
+            samples.addSample(
+                    "emergency's first command",
+                    createNanos,
+                    recording
+                            .findFirstCurtailmentNanos(regions)
+                            .orElseThrow(
+                                    () -> new IOException("A region sent no curtailment for event_id=" + eventId)));
+            recording.awaitEndOfBurst();
             timeExemption(samples, recording);
         } finally {
             cancelNanos = System.nanoTime();
             checkCommitted(center.cancelEvent("cancel-" + eventId, eventId, CancelRequest.IMMEDIATE));
-            Thread.sleep(BURST_DURATION);
+            recording.awaitEndOfBurst();
         }
-        samples.addSample("cancel's first command", cancelNanos, recording.findFirstCancelNanos(regions)
-                .filter(releaseNanos -> releaseNanos > cancelNanos)
-                .orElseThrow(() -> new IOException("A region sent no release for the cancel of event_id=" + eventId)));
+        samples.addSample(
+                "cancel's first command",
+                cancelNanos,
+                recording
+                        .findFirstCancelNanos(regions)
+                        .filter(releaseNanos -> releaseNanos > cancelNanos)
+                        .orElseThrow(() ->
+                                new IOException("A region sent no release for the cancel of event_id=" + eventId)));
     }
 
-    private void timeExemption(Samples samples, CommandArrivals.Recording recording) throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    private void timeExemption(Samples samples, CommandArrivals.Recording recording)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
         String deviceId = recording.getCurtailedDeviceId().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         CompletableFuture<Long> release = recording.watchRelease(deviceId);
         long startNanos = System.nanoTime();
-        checkCommitted(center.addExemption(UUID.randomUUID().toString(), ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")));
+        checkCommitted(center.addExemption(
+                UUID.randomUUID().toString(),
+                ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")));
         long responseNanos = System.nanoTime();
-        samples.addSample("medical exemption's release", startNanos, release.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+        samples.addSample(
+                "medical exemption's release", startNanos, release.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
         samples.addSample("medical exemption's response", startNanos, responseNanos);
     }
 
     /** Measures the time until the last node of the cluster rejects the token. */
     private void timeRevocation(Samples samples) throws IOException, InterruptedException, ExecutionException {
-        TokenDetails token = center.issueToken(UUID.randomUUID().toString(), new TokenRequest("benchmark", Role.METRICS, null));
+        TokenDetails token =
+                center.issueToken(UUID.randomUUID().toString(), new TokenRequest("benchmark", Role.METRICS, null));
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Long>> rejections = config.nodes().stream().map(node -> executor.submit(() -> awaitRejection(node, token))).toList();
+            List<Future<Long>> rejections = config.nodes().stream()
+                    .map(node -> executor.submit(() -> awaitRejection(node, token)))
+                    .toList();
             long startNanos = System.nanoTime();
-            checkCommitted(center.sendChange(UUID.randomUUID().toString(), ApiRequest.createRequest("DELETE", "/v1/tokens/{}", token.tokenId())));
+            checkCommitted(center.sendChange(
+                    UUID.randomUUID().toString(),
+                    ApiRequest.createRequest("DELETE", "/v1/tokens/{}", token.tokenId())));
             long lastNanos = startNanos;
             for (Future<Long> rejection : rejections) {
                 lastNanos = Math.max(lastNanos, rejection.get());
@@ -147,7 +175,11 @@ final class Probes {
     }
 
     private long awaitRejection(NodeConfig node, TokenDetails token) throws IOException {
-        try (var client = new OperatorClient(List.of(node.getOperatorUri()), directory.getSecrets().getAuthorityCertificateFile(), Objects.requireNonNull(token.token()), Duration.ZERO)) {
+        try (var client = new OperatorClient(
+                List.of(node.getOperatorUri()),
+                directory.getSecrets().getAuthorityCertificateFile(),
+                Objects.requireNonNull(token.token()),
+                Duration.ZERO)) {
             if (!Polling.waitUntil(TIMEOUT, () -> isRejected(client))) {
                 throw new IOException("node=" + node.id() + " still accepts a revoked token");
             }

@@ -1,16 +1,17 @@
 package io.gridshed.cli.bench;
 
-import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.gridshed.api.http.ProblemException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.HdrHistogram.Histogram;
-import com.google.common.collect.Multiset;
-import io.gridshed.api.http.ProblemException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import com.google.common.collect.TreeMultiset;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+
 /** Starts requests of one kind at a fixed rate, whether or not the earlier ones have been answered. */
 final class RequestStream implements AutoCloseable {
     /** Keeps this process within its open-file limit. */
@@ -34,12 +35,17 @@ final class RequestStream implements AutoCloseable {
         if (ratePerSecond > 0) {
             long periodNanos = Math.round(1e9 / ratePerSecond);
             var dueNanos = new AtomicLong(System.nanoTime());
-            var _ = timer.scheduleAtFixedRate(() -> startRequest(dueNanos.getAndAdd(periodNanos)), 0, periodNanos, TimeUnit.NANOSECONDS);
+            var _ = timer.scheduleAtFixedRate(
+                    () -> startRequest(dueNanos.getAndAdd(periodNanos)), 0, periodNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     synchronized Summary getSummary() {
-        return new Summary(name, latencyMicros.getValueAtPercentile(50) / 1e6, latencyMicros.getValueAtPercentile(99) / 1e6, TreeMultiset.create(outcomes));
+        return new Summary(
+                name,
+                latencyMicros.getValueAtPercentile(50) / 1e6,
+                latencyMicros.getValueAtPercentile(99) / 1e6,
+                TreeMultiset.create(outcomes));
     }
 
     /** Runs one request on the calling thread. */

@@ -1,7 +1,5 @@
 package io.gridshed.cli.fleet;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;

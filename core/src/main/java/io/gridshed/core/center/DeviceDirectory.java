@@ -1,6 +1,5 @@
 package io.gridshed.core.center;
 
-import java.util.Map;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -18,6 +17,7 @@ import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -154,7 +154,8 @@ public final class DeviceDirectory {
                 .filter(labels -> !labels.getValue().isEmpty())
                 .map(labels -> table.findDevicesByName(labels.getKey(), labels.getValue()))
                 .reduce((first, second) -> RoaringBitmap.and(first, second))
-                .map(labelled -> Bitmaps.filterBitmap(labelled, index -> locationIndexes.getValue(index) == locationIndex))
+                .map(labelled ->
+                        Bitmaps.filterBitmap(labelled, index -> locationIndexes.getValue(index) == locationIndex))
                 .orElseGet(() -> findOwnedDevices(region));
     }
 

@@ -87,7 +87,10 @@ public final class Outbox {
 
     /** Returns the number of items of all regions that enroll devices. */
     public long countEnrollments() {
-        return itemsByRegion.values().stream().flatMap(items -> items.values().stream()).filter(OutboxItem::hasEnrolledDevices).count();
+        return itemsByRegion.values().stream()
+                .flatMap(items -> items.values().stream())
+                .filter(OutboxItem::hasEnrolledDevices)
+                .count();
     }
 
     /**
@@ -159,9 +162,9 @@ public final class Outbox {
                 .values()
                 .forEach(items -> items.replaceAll((_, item) -> {
                     if (!item.hasEnrolledDevices()) {
-return item;
-}
-RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
+                        return item;
+                    }
+                    RoaringBitmap enrolled = Bitmaps.decodeBitmap(item.getEnrolledDevices());
                     if (!RoaringBitmap.intersects(enrolled, changed)) {
                         return item;
                     }

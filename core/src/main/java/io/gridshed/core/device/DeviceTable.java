@@ -105,13 +105,14 @@ public final class DeviceTable {
     public RoaringBitmap findDevicesByName(DeviceField field, Iterable<String> names) {
         RoaringBitmap values = findNameValues(field, names);
         if (field == DeviceField.HOME) {
-            return RoaringBitmap.bitmapOf(homeIndex.findDevices(values).stream()
-                    .filter(this::isOwned)
-                    .toArray());
+            return RoaringBitmap.bitmapOf(
+                    homeIndex.findDevices(values).stream().filter(this::isOwned).toArray());
         }
         LabelIndex labelIndex = labelIndexes.get(field);
         if (labelIndex != null && !values.contains(0)) {
-            return RoaringBitmap.bitmapOf(labelIndex.findDevices(values).stream().filter(this::isOwned).toArray());
+            return RoaringBitmap.bitmapOf(labelIndex.findDevices(values).stream()
+                    .filter(this::isOwned)
+                    .toArray());
         }
         return values.isEmpty()
                 ? new RoaringBitmap()

@@ -1,6 +1,5 @@
 package io.gridshed.core.dispatch;
 
-import java.util.function.Predicate;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Orders the rounds of one pass over a region's events. The next round is chosen only after the previous one, so a new or
@@ -38,7 +38,8 @@ public final class RoundPass {
 
     /** Returns the event whose round should run now, or nothing once the pass is complete. */
     public Optional<RegionEvent> takeNextEvent(long nowMillis) {
-        Optional<RegionEvent> next = state.getEvents().stream().filter(filter)
+        Optional<RegionEvent> next = state.getEvents().stream()
+                .filter(filter)
                 .filter(event -> RoundSchedule.isRoundDue(event, nowMillis, settings))
                 .filter(event -> attemptedRevisionsByEventId.getOrDefault(event.getEventId(), 0)
                         < event.getSpec().getRevision())

@@ -1,11 +1,11 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.EventPriorities;
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 

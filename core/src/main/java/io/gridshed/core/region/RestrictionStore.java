@@ -72,7 +72,8 @@ final class RestrictionStore {
         var devices = new RoaringBitmap();
         Stream.concat(Stream.of(""), events.listWithReplacedIds(eventId).stream())
                 .map(id -> new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, id))
-                .forEach(effect -> devices.or(RoaringBitmap.and(candidates, devicesByEffect.getOrDefault(effect, NO_DEVICES))));
+                .forEach(effect ->
+                        devices.or(RoaringBitmap.and(candidates, devicesByEffect.getOrDefault(effect, NO_DEVICES))));
         return devices;
     }
 
@@ -107,7 +108,9 @@ final class RestrictionStore {
         indexLists(added);
         restrictions.put(
                 restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
-        stagedDevicesByEffect.computeIfAbsent(Effect.fromRestriction(merged), _ -> new RoaringBitmap()).or(addedDevices);
+        stagedDevicesByEffect
+                .computeIfAbsent(Effect.fromRestriction(merged), _ -> new RoaringBitmap())
+                .or(addedDevices);
         earliestEndMillis = Math.min(earliestEndMillis, getEndMillis(merged));
         return Optional.of(merged);
     }
@@ -204,8 +207,8 @@ final class RestrictionStore {
         if (areIndexesStale) {
             rebuildIndexes();
         }
-        stagedDevicesByEffect.forEach((effect, staged) ->
-                devicesByEffect.put(effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), staged)));
+        stagedDevicesByEffect.forEach((effect, staged) -> devicesByEffect.put(
+                effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), staged)));
         stagedDevicesByEffect.clear();
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.region.control;
 
-import io.gridshed.core.region.EventPriorities;
 import static io.gridshed.api.rpc.RpcResponses.completeCall;
 import static io.gridshed.api.rpc.RpcResponses.sendResponse;
 
@@ -19,6 +18,7 @@ import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.api.region.proto.RoundDevices;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
@@ -73,7 +73,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             if (!state.isDispatchEnabled()) {
                 throw createError(Status.FAILED_PRECONDITION, "The cell has no epoch, or is being rebuilt");
             }
-            return EventPriorities.isPreview(spec) ? previews.runScan(() -> quoter.quoteCapacity(spec)) : quoter.quoteCapacity(spec);
+            return EventPriorities.isPreview(spec)
+                    ? previews.runScan(() -> quoter.quoteCapacity(spec))
+                    : quoter.quoteCapacity(spec);
         });
     }
 
@@ -106,7 +108,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             awaitCurrentState();
             // Read before the event, which can then only be newer.
             long appliedIndex = state.getAppliedIndex();
-            return eventReads.runScan(() -> statusReader.getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber()))
+            return eventReads
+                    .runScan(() ->
+                            statusReader.getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber()))
                     .toBuilder()
                     .setAppliedIndex(appliedIndex)
                     .build();

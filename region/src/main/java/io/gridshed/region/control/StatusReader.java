@@ -1,6 +1,5 @@
 package io.gridshed.region.control;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.api.region.proto.RegionStatus;
@@ -14,6 +13,7 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.RegionHeader;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ public final class StatusReader {
     private record DeviceCounts(long changeCount, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
         boolean isCurrent(long currentChangeCount, long nowMillis) {
             long maxAgeMillis = Math.min(ownedCount / DEVICES_PER_MILLISECOND_OF_AGE, MAX_COUNT_AGE_MILLIS);
-            return Math.abs(nowMillis - timeMillis) < maxAgeMillis / (currentChangeCount == changeCount ? 1 : CHANGED_AGE_DIVISOR);
+            return Math.abs(nowMillis - timeMillis)
+                    < maxAgeMillis / (currentChangeCount == changeCount ? 1 : CHANGED_AGE_DIVISOR);
         }
     }
 

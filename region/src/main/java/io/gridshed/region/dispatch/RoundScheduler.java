@@ -1,10 +1,5 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.core.dispatch.RoundSchedule;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.gridshed.api.node.NodeContext;
 import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.api.task.Signal;
@@ -13,6 +8,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.RoundPass;
 import io.gridshed.core.dispatch.RoundPlanner;
+import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
@@ -29,11 +25,15 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,7 +165,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 break;
             }
             // A failure leaves the assignment as it is, and must not delay the rounds of other events.
-            hasFailed |= !tasks.runGuarded(ROUNDS_TASK, () -> runRoundIfDue(event.get().getEventId()));
+            hasFailed |= !tasks.runGuarded(
+                    ROUNDS_TASK, () -> runRoundIfDue(event.get().getEventId()));
         }
         return !hasFailed;
     }
@@ -183,8 +184,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             long nowMillis = control.getRegionTimeMillis();
             RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
             if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
-                commitRound(planningTimer.record(
-                        () -> planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
+                commitRound(planningTimer.record(() ->
+                        planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
             }
         } finally {
             lock.unlock();

@@ -1,6 +1,5 @@
 package io.gridshed.region.dispatch;
 
-import java.util.concurrent.locks.ReentrantLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,16 +173,20 @@ class RoundSchedulerTest {
         startScheduler();
         control.routineAppendLock.lock();
         try {
-            control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setEventId("routine")));
+            control.applyEntry(
+                    control.createEntry().setEventSpec(SPEC.toBuilder().setEventId("routine")));
             await().atMost(Duration.ofSeconds(30)).until(control.routineAppendLock::hasQueuedThreads);
 
-            control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setPriority(100)));
+            control.applyEntry(
+                    control.createEntry().setEventSpec(SPEC.toBuilder().setPriority(100)));
 
             assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
         } finally {
             control.routineAppendLock.unlock();
         }
-        await().atMost(Duration.ofSeconds(30)).until(() -> control.getState().findEvent("routine").orElseThrow().getRoundNumber() == 1);
+        await().atMost(Duration.ofSeconds(30))
+                .until(() ->
+                        control.getState().findEvent("routine").orElseThrow().getRoundNumber() == 1);
         awaitSchedulerPasses();
         assertThat(getEvent().getRoundNumber()).isOne();
         assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);

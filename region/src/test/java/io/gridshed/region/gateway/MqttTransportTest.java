@@ -1,15 +1,14 @@
 package io.gridshed.region.gateway;
 
-import com.google.common.io.Closer;
-import io.gridshed.api.node.ConnectionBudget;
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import io.gridshed.api.config.KeyFiles;
 import io.gridshed.api.config.NodePort;
+import io.gridshed.api.node.ConnectionBudget;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.Confirmation;
@@ -26,6 +25,7 @@ import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.mqtt.Uplink;
 import io.gridshed.region.gateway.udp.SocketProvider;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -233,15 +233,22 @@ class MqttTransportTest {
         try (Closer closer = Closer.create()) {
             List<Socket> idleSockets = new ArrayList<>();
             while (idleSockets.size() < limits.pendingCount() + limits.authenticatedCount() + 20) {
-                idleSockets.add(closer.register(new Socket(node.context().node().publicHost(), node.context().node().getPort(NodePort.MQTT))));
+                idleSockets.add(closer.register(new Socket(
+                        node.context().node().publicHost(),
+                        node.context().node().getPort(NodePort.MQTT))));
             }
 
             assertThat(connectDevice(1).paho.isConnected()).isTrue();
 
-            assertThat(node.context().metrics().get("gridshed.gateway.mqtt.connections").gauge().value())
+            assertThat(node.context()
+                            .metrics()
+                            .get("gridshed.gateway.mqtt.connections")
+                            .gauge()
+                            .value())
                     .isLessThanOrEqualTo(limits.pendingCount() + limits.authenticatedCount());
             earlier.publishUplink(SYNC);
-            assertThat(earlier.takeDownlink(Downlink.SyncResponse.class).requestId()).isEqualTo(77);
+            assertThat(earlier.takeDownlink(Downlink.SyncResponse.class).requestId())
+                    .isEqualTo(77);
         }
     }
 

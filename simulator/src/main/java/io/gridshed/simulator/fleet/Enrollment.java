@@ -1,10 +1,11 @@
 package io.gridshed.simulator.fleet;
 
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
 import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;

@@ -1,13 +1,13 @@
 package io.gridshed.simulator.fleet;
 
 import io.gridshed.protocol.message.DesiredState;
-import java.util.function.BiConsumer;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package io.gridshed.simulator.fleet;
 
-import io.gridshed.protocol.message.DesiredState;
-import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
 import io.gridshed.api.node.Futures;
+import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
@@ -31,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;

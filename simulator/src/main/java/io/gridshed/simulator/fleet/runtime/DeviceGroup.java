@@ -1,9 +1,8 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import io.gridshed.protocol.message.DesiredState;
-import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
 import io.gridshed.agent.AgentRuntime;
+import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.fleet.FleetProgress;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
@@ -29,6 +28,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

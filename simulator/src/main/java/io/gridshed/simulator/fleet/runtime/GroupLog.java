@@ -1,8 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import io.gridshed.protocol.message.DesiredState;
-import java.util.function.BiConsumer;
 import com.google.common.io.Closer;
+import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.HistoryTables;
@@ -11,6 +10,7 @@ import io.gridshed.simulator.history.ReconnectRow;
 import io.gridshed.simulator.history.TableWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 
 /** The history files of one device group. */
 final class GroupLog implements Closeable {
