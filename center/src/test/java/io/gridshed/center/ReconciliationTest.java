@@ -22,6 +22,7 @@ import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.ImportReport;
+import io.gridshed.api.operator.MoveRequest;
 import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.api.operator.ProgramLimits;
@@ -411,6 +412,18 @@ class ReconciliationTest {
     }
 
     @Test
+    void keepsAnImportPendingWhileTheFormerRegionCanCommandItsDevice() throws IOException {
+        importRow(services, "d1,north,battery,5,h1");
+        north.isReachable = false;
+        shortTimeoutServices.devices().moveDevices(createCaller("move"), new MoveRequest(List.of("d1"), "south"));
+
+        ImportReport report = importRow(shortTimeoutServices, "d1,south,battery,5,exempt-home");
+
+        assertThat(report.outcome()).isEqualTo(Outcome.PENDING);
+        assertThat(report.pendingRegions()).containsExactly("north");
+    }
+
+    @Test
     void deliversNothingOfTheWarmUpEvent() throws IOException {
         WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
         createEvent();
@@ -436,6 +449,14 @@ class ReconciliationTest {
                 .mapToObj(number -> "d" + number + ",north,battery,6\n")
                 .collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", ""))
                 .getBytes(UTF_8);
+        return importFile(center, file);
+    }
+
+    private static ImportReport importRow(CenterServices center, String row) throws IOException {
+        return importFile(center, ("device_id,region,device_type,rated_kw,home_id\n" + row).getBytes(UTF_8));
+    }
+
+    private static ImportReport importFile(CenterServices center, byte[] file) throws IOException {
         List<ImportReport> reports = new ArrayList<>();
         center.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, reports::add);
         return reports.getLast();

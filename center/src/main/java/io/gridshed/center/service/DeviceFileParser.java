@@ -8,6 +8,7 @@ import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.csv.CsvReader.Column;
 import io.gridshed.api.operator.Checks;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -16,6 +17,7 @@ import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Checks the rows of a device file one by one, against each other and against the directory. */
@@ -47,6 +49,7 @@ final class DeviceFileParser {
     private final List<String> regions;
     private final Set<String> programs;
     private final DeviceDirectory directory;
+    private final Set<String> releasingRegions = new TreeSet<>();
     private final DeviceIdTable seenIds = new DeviceIdTable();
     private final IntColumn lineNumbers = new IntColumn();
     private final Column deviceId;
@@ -127,6 +130,9 @@ final class DeviceFileParser {
         }
         DeviceRecord enrolled = directory.getRecord(index);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());
+        if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
+            releasingRegions.add(directory.getRegion(index));
+        }
         String currentRegion = directory.getFinalRegion(index);
         if (currentRegion.isEmpty()) {
             return new Row(regionName, device, Change.NEW);
@@ -136,6 +142,11 @@ final class DeviceFileParser {
                     .formatted(id, currentRegion));
         }
         return new Row(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
+    }
+
+    /** Returns the regions that have yet to release a device of the rows so far, and may command it until then. */
+    Set<String> getReleasingRegions() {
+        return releasingRegions;
     }
 
     /** Returns the numbers of the record fields whose columns the file lacks. */

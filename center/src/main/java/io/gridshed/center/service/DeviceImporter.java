@@ -1,6 +1,7 @@
 package io.gridshed.center.service;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.node.Futures;
@@ -26,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -118,7 +120,7 @@ public final class DeviceImporter {
             this.staged = staged;
             this.isDryRun = isDryRun;
             this.listener = listener;
-            regions = staged.getRowCountByRegion().keySet();
+            regions = new TreeSet<>(Sets.union(staged.getRowCountByRegion().keySet(), staged.getReleasingRegions()));
         }
 
         void commitFile(String principal, String fileName) throws IOException {
@@ -141,6 +143,11 @@ public final class DeviceImporter {
             // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
             long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             boolean isDelivered = awaitDelivery(lastSequence);
+            if (isDelivered && !staged.getReleasingRegions().isEmpty()) {
+                // The adoptions, which carry the imported rows, have entered the outbox only now.
+                lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
+                isDelivered = awaitDelivery(lastSequence);
+            }
             if (conflict != null) {
                 sendReport(Outcome.UNKNOWN, conflict, lastSequence);
             } else if (isDelivered) {

@@ -46,6 +46,7 @@ final class StagedImport implements Closeable {
 
     private final Deque<Future<Integer>> writes = new ArrayDeque<>();
     private long rowCount;
+    private Set<String> releasingRegions = Set.of();
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
 
@@ -81,6 +82,7 @@ final class StagedImport implements Closeable {
             throw reader.createError("no device follows the header");
         }
         parser.checkSpellings(restrictions);
+        releasingRegions = parser.getReleasingRegions();
         for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
@@ -109,6 +111,10 @@ final class StagedImport implements Closeable {
 
     List<String> getIgnoredColumns() {
         return ignoredColumns;
+    }
+
+    Set<String> getReleasingRegions() {
+        return releasingRegions;
     }
 
     Map<String, Long> getRowCountByRegion() {

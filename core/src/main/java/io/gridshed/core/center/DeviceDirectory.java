@@ -163,7 +163,7 @@ public final class DeviceDirectory {
         return getLocation(index).region();
     }
 
-    DeviceOwnership getOwnership(int index) {
+    public DeviceOwnership getOwnership(int index) {
         return getLocation(index).ownership();
     }
 

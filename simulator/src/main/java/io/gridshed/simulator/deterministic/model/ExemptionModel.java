@@ -21,6 +21,9 @@ public final class ExemptionModel {
     /** Exceeds the error of the servers' time. */
     private static final long EXPIRY_MARGIN_MICROS = 2_000_000;
 
+    /** Unlike an exemption, an import is acknowledged without waiting for curtailments in transit. */
+    private static final long TRANSIT_MICROS = 12_300_000;
+
     private final RegistryModel registry;
     private final EventModel events;
     private final List<Entry> entries = new ArrayList<>();
@@ -40,7 +43,11 @@ public final class ExemptionModel {
     Optional<ExemptionRequest> findViolatedExemption(Curtailment curtailment) {
         return entries.stream()
                 .filter(entry -> isCovered(
-                        entry, curtailment.deviceId(), curtailment.timeMicros(), Operation::getAcknowledgedMicros))
+                        entry,
+                        curtailment.deviceId(),
+                        curtailment.timeMicros(),
+                        TRANSIT_MICROS,
+                        Operation::getAcknowledgedMicros))
                 .filter(entry -> entry.request().eventId() == null
                         || events.isSameEvent(
                                 entry.request().eventId(),
@@ -57,7 +64,7 @@ public final class ExemptionModel {
             boolean isListed = reasons.contains(entry.request().reason());
             if (!isListed
                     && entry.request().eventId() == null
-                    && isCovered(entry, deviceId, toMicros, Operation::getCommittedMicros)) {
+                    && isCovered(entry, deviceId, toMicros, 0, Operation::getCommittedMicros)) {
                 differences.add("lacks " + entry.request());
             } else if (isListed && !mayBeCovered(entry, deviceId, fromMicros)) {
                 differences.add("must not have " + entry.request());
@@ -68,7 +75,11 @@ public final class ExemptionModel {
 
     /** Returns whether every order of the operations that are complete at {@code timeMicros} covers the device then. */
     private boolean isCovered(
-            Entry entry, String deviceId, long timeMicros, ToLongFunction<Operation> getCompletionMicros) {
+            Entry entry,
+            String deviceId,
+            long timeMicros,
+            long importDelayMicros,
+            ToLongFunction<Operation> getCompletionMicros) {
         Operation operation = entry.operation();
         if (getCompletionMicros.applyAsLong(operation) >= timeMicros
                 || timeMicros >= findEarliestEndMicros(entry, deviceId)) {
@@ -93,7 +104,7 @@ public final class ExemptionModel {
         return home.listWrites().stream()
                 .map(Register.Write::operation)
                 .filter(change -> change.getSentMicros() >= committedMicros
-                        && getCompletionMicros.applyAsLong(change) < timeMicros)
+                        && getCompletionMicros.applyAsLong(change) < timeMicros - importDelayMicros)
                 .map(Operation::getCommittedMicros)
                 .filter(changeMicros ->
                         entry.removals().stream().allMatch(removal -> changeMicros < removal.getSentMicros()))
