@@ -18,10 +18,6 @@ public final class AuditLog {
 
     AuditLog() {}
 
-    public int getRecordCount() {
-        return records.size();
-    }
-
     /** Returns the number of records whose sequence is at most {@code sequence}. */
     public int countRecordsUpTo(long sequence) {
         int index = Collections.binarySearch(Lists.transform(records, AuditRecord::getSequence), sequence);

@@ -102,7 +102,9 @@ public final class RestrictionTable {
                 RoaringBitmap.or(
                         directory.findDevices(homeDeviceIds),
                         findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
-        RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
+        RoaringBitmap devices = entryVersion.getAsInt() > 1
+                ? coverage.findCoveredDevices(restrictionId)
+                : directory.findDevices(restriction.getDeviceIdsList());
         for (String region : cells.getRegions()) {
             if (!region.equals(record.getSite())) {
                 sendRestriction(restriction, devices, region, "");

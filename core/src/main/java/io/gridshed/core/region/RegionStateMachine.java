@@ -115,6 +115,7 @@ public final class RegionStateMachine implements RegionState {
         ControlResult result = new LocalActionApplier(data, context, entry.getFormatVersion())
                 .applyAction(createCancelOfAllEvents(
                         context.logIndex(), entry.getResetTime().getPrincipal(), "Region time was reset"));
+        new UsageApplier(data, context).clampReleaseTimes(entry.getTimeMillis());
         clearCellIdentity();
         data.header = data.header.toBuilder()
                 .setLoggedTimeMillis(entry.getTimeMillis())

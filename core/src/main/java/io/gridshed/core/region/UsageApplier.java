@@ -66,6 +66,16 @@ final class UsageApplier {
         return context.createResult().setUpdatedCount(waived.getCardinality()).build();
     }
 
+    /** Lowers each release time after {@code resetMillis} to it, so that no rest counts from a wrong time. */
+    void clampReleaseTimes(long resetMillis) {
+        int resetSeconds = (int) Math.ceilDiv(resetMillis, 1000);
+        for (int deviceIndex = 0; deviceIndex < data.registry.getDeviceCount(); deviceIndex++) {
+            if (data.registry.getLastReleaseMillis(deviceIndex) > resetMillis) {
+                data.devices.setValue(DeviceField.LAST_RELEASE_SECONDS, deviceIndex, resetSeconds);
+            }
+        }
+    }
+
     private void refundDevices(RoaringBitmap waived, String eventId, long chargeMillis) {
         Int2ObjectMap<Program> programs = data.programs.indexProgramsByValue();
         waived.forEach((int deviceIndex) -> {
