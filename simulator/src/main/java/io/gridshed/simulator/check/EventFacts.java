@@ -108,10 +108,20 @@ final class EventFacts {
             startMicros = Math.min(startMicros, resolveTime(attempt.startMicros()));
             earliestEndMicros = Math.min(earliestEndMicros, resolveTime(attempt.endMicros()));
             latestHardEndMicros = Math.max(latestHardEndMicros, resolveTime(attempt.hardEndMicros()));
+ addRequestedEnd(attempt);
         } else if (!isRequestCommitted) {
             // The outcome stayed unknown, so the end may have moved to any time from then on.
             earliestEndMicros = Math.min(earliestEndMicros, attempt.sentMicros());
             latestHardEndMicros = RunFacts.NEVER;
+        }
+    }
+
+    /** A response shows the event's present state, in which a later cancel or amend may have replaced the request's end. */
+    private void addRequestedEnd(OperatorRecord attempt) {
+        Long endMicros = attempt.requestedEndMicros() == null ? attempt.endMicros() : attempt.requestedEndMicros();
+        Long windowSeconds = attempt.restoreWindowSeconds();
+        if (endMicros != null && windowSeconds != null) {
+            latestHardEndMicros = Math.max(latestHardEndMicros, endMicros + windowSeconds * RunFacts.MICROS_PER_SECOND);
         }
     }
 

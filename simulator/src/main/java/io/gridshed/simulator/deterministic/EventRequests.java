@@ -65,7 +65,7 @@ final class EventRequests extends RequestSource {
                 random.nextInt(49, 52),
                 /* confirm= */ true);
         SimulatedOperator.Change change = operator.sendChange(
-                Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue()),
+                Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue()).withRequestedEnd(request.end()),
                 CENTER,
                 ApiCall.createCall("POST", "/v1/events").withJson(request));
         submittedEventIds.add(eventId);
@@ -77,7 +77,7 @@ final class EventRequests extends RequestSource {
         var request = new AmendRequest(
                 drawTargetMegawatts(), random.nextBoolean() ? drawEnd() : null, null, /* confirm= */ true);
         SimulatedOperator.Change change = operator.sendChange(
-                Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null),
+                Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null).withRequestedEnd(request.end()),
                 CENTER,
                 ApiCall.createCall("PATCH", "/v1/events/{event_id}")
                         .withParameter("event_id", eventId)

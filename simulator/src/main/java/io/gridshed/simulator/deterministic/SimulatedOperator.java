@@ -1,5 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -38,17 +39,22 @@ final class SimulatedOperator {
             @Nullable String eventId,
             List<String> deviceIds,
             @Nullable JsonNode scope,
+@Nullable Long requestedEndMicros,
             @Nullable String destinationRegion) {
         static Description ofEvent(String action, String eventId, @Nullable JsonNode scope) {
-            return new Description(action, eventId, List.of(), scope, null);
+            return new Description(action, eventId, List.of(), scope, null, null);
         }
 
         static Description ofDevices(String action, List<String> deviceIds) {
-            return new Description(action, null, deviceIds, null, null);
+            return new Description(action, null, deviceIds, null, null, null);
         }
 
         static Description ofMove(List<String> deviceIds, String destinationRegion) {
-            return new Description(OperatorRecord.MOVE_DEVICES, null, deviceIds, null, destinationRegion);
+            return new Description(OperatorRecord.MOVE_DEVICES, null, deviceIds, null, null, destinationRegion);
+        }
+
+        Description withRequestedEnd(@Nullable Instant end) {
+            return new Description(action, eventId, deviceIds, scope, end == null ? null : ReferenceClock.toMicros(end), destinationRegion);
         }
     }
 
@@ -317,6 +323,8 @@ final class SimulatedOperator {
                 event == null ? null : event.targetMw(),
                 event == null ? null : ReferenceClock.toMicros(event.start()),
                 event == null ? null : ReferenceClock.toMicros(event.end()),
+event == null ? null : event.restoreWindowS(),
+description.requestedEndMicros(),
                 description.destinationRegion());
     }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param eventRevision the revision in the response
  * @param startMicros the event's start in the response
  * @param endMicros the event's end in the response; for a cancel, the cancel time in the response
+ * @param restoreWindowSeconds the event's restore window in the response
+ * @param requestedEndMicros the end in the request, if it names one as a time
  * @param destinationRegion set by {@code move_devices}
  */
 public record OperatorRecord(
@@ -36,6 +38,8 @@ public record OperatorRecord(
         @JsonProperty("target_mw") @Nullable Double targetMegawatts,
         @JsonProperty("start_us") @Nullable Long startMicros,
         @JsonProperty("end_us") @Nullable Long endMicros,
+        @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
+        @JsonProperty("requested_end_us") @Nullable Long requestedEndMicros,
         @Nullable String destinationRegion) {
     public static final String SUBMIT_EVENT = "submit_event";
     public static final String AMEND_EVENT = "amend_event";

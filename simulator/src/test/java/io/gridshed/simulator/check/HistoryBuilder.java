@@ -36,6 +36,7 @@ final class HistoryBuilder {
     private static final long START_SECONDS = 1_800_000_000;
 
     private final MemoryHistory history;
+ private int responseHardEndSeconds = HARD_END_SECONDS;
 
     HistoryBuilder(int durationSeconds) {
         history = new MemoryHistory(new RunRecord(1, "test", 1, 4, toMicros(0), durationSeconds, 60));
@@ -105,6 +106,11 @@ final class HistoryBuilder {
                 .addRow(seconds, deviceId, DeviceLogKind.APPLIED, command);
     }
 
+    HistoryBuilder setResponseHardEnd(int seconds) {
+        responseHardEndSeconds = seconds;
+        return this;
+    }
+
     HistoryBuilder submitEvent(double seconds) {
         return submitEvent(seconds, Outcome.ACKNOWLEDGED, TextNode.valueOf("all"), ALL_REGIONS, List.of());
     }
@@ -154,11 +160,13 @@ final class HistoryBuilder {
                         refused,
                         List.of(),
                         scope,
-                        hasEvent ? toMicros(HARD_END_SECONDS) : null,
+                        hasEvent ? toMicros(responseHardEndSeconds) : null,
                         hasEvent ? revision : null,
                         null,
                         hasEvent ? toMicros(10) : null,
                         hasEvent ? toMicros(EVENT_END_SECONDS) : null,
+hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
+toMicros(EVENT_END_SECONDS),
                         null));
     }
 
@@ -191,7 +199,7 @@ final class HistoryBuilder {
                         null,
                         null,
                         null,
-                        destination));
+null, null, destination));
     }
 
     HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {
