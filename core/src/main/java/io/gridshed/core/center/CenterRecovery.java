@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RestrictionRecord;
@@ -77,14 +78,16 @@ final class CenterRecovery {
                 .filter(cell -> cell.state().isDispatchEnabled())
                 .toList();
         raiseCounters(states.values());
+        List<OutboxItem> appliedItems = new ArrayList<>();
         for (Cell cell : cells) {
             mergeIdentity(cell);
             if (cell.isAhead()) {
-                center.getOutbox().removeItems(cell.region(), _ -> true);
+                appliedItems.addAll(center.getOutbox().removeItemsUpTo(cell.region(), Long.MAX_VALUE));
             }
         }
         mergeDevices(cells);
         cells.stream().filter(Cell::isAhead).forEach(this::sendMissingDevices);
+        appliedItems.forEach(this::completeUnrecordedReleases);
         cells.forEach(cell -> raiseEpoch(cell.region()));
         cells.forEach(this::mergeDepartures);
         mergeRestrictions(allCells);
@@ -135,6 +138,7 @@ final class CenterRecovery {
         RegionHeader header = cell.state().getHeader();
         CellRecord known = center.getCells().getCell(cell.region());
         if (!known.getCellId().equals(header.getCellId()) && header.getEpoch() > known.getInitialEpoch()) {
+            center.getEvents().recordLostCell(cell.region());
             center.getCells()
                     .putCell(CellRecord.newBuilder()
                             .setRegion(cell.region())
@@ -174,6 +178,22 @@ final class CenterRecovery {
             transfersByDestination.forEach(
                     (destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
         }
+    }
+
+    /** A cell that applied a release during its rebuild did not know the devices, and so has no transfer record of them. */
+    private void completeUnrecordedReleases(OutboxItem item) {
+        DeviceDirectory directory = center.getDirectory();
+        Map<String, List<TransferRecord>> transfersByDestination = new TreeMap<>();
+        for (int index :
+                directory.findDevices(item.getChange().getReleaseDevices().getDeviceIdsList())) {
+            if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
+                transfersByDestination
+                        .computeIfAbsent(directory.getFinalRegion(index), _ -> new ArrayList<>())
+                        .add(createTransferRecord(directory.getRecord(index)));
+            }
+        }
+        transfersByDestination.forEach(
+                (destination, records) -> enrollment.recoverRelease(item.getRegion(), destination, records));
     }
 
     /** A device whose later history was lost with another cell returns to the region that the backup names. */

@@ -27,7 +27,7 @@ public record DeliveryProgress(
                     refused.add(region);
                 } else if (share.getDeliveredRevision() < revision) {
                     pending.add(region);
-                } else if (share.getAppliedRevision() >= revision || decided.getIsCancelled()) {
+                } else if (EventTable.getLastAcceptedRevision(share) >= revision || decided.getIsCancelled()) {
                     effective.add(region);
                 } else {
                     refused.add(region);

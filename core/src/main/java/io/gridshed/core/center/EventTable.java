@@ -113,6 +113,11 @@ public final class EventTable {
         return share.getIsCancelledLocally() || share.getAppliedRevision() < share.getDeliveredRevision();
     }
 
+    /** Returns the highest revision that may have commanded a device in the region. Only a later one can be refused. */
+    static int getLastAcceptedRevision(Share share) {
+        return Math.max(share.getAppliedRevision(), share.getLostCellRevision());
+    }
+
     public static EventSpec createSpec(EventRecord event, Share share) {
         return EventSpec.newBuilder()
                 .setEventId(event.getEventId())
@@ -316,6 +321,29 @@ public final class EventTable {
                                         ? hardEndMillis
                                         : Math.min(hardEndMillis, share.getLocalHardEndMillis()))
                         .build());
+    }
+
+    void recordAppliedRevision(String eventId, String region, int revision) {
+        updateShare(
+                eventId,
+                region,
+                share -> share.toBuilder()
+                        .setAppliedRevision(Math.max(share.getAppliedRevision(), revision))
+                        .build());
+    }
+
+    /** Records the revisions that the lost cell of {@code region} may have applied. Those of a closed share are known. */
+    void recordLostCell(String region) {
+        for (EventRecord event : listEvents()) {
+            updateShare(
+                    event.getEventId(),
+                    region,
+                    share -> isClosed(share)
+                            ? share
+                            : share.toBuilder()
+                                    .setLostCellRevision(share.getRevision())
+                                    .build());
+        }
     }
 
     /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */

@@ -5,6 +5,7 @@ import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Restriction;
 
 /** Merges the actions that operators took at a region's own API, each once and in order. */
@@ -51,17 +52,7 @@ final class LocalActionMerger {
         LocalAction action = record.getAction();
         RestrictionTable restrictions = center.getRestrictions();
         switch (action.getActionCase()) {
-            case CANCEL ->
-                action.getCancel()
-                        .getEventIdsList()
-                        .forEach(eventId -> center.getEvents()
-                                .recordLocalCancel(
-                                        eventId,
-                                        region,
-                                        entryVersion > 1
-                                                ? record.getTimeMillis()
-                                                        + action.getCancel().getRampMillis()
-                                                : 0));
+            case CANCEL -> mergeCancel(region, record);
             case ADD_RESTRICTION ->
                 restrictions.mergeRestriction(
                         CenterState.createRestrictionRecord(
@@ -80,6 +71,16 @@ final class LocalActionMerger {
                                 .addAllHomeIds(record.getHomeIdsList())
                                 .build());
             case RECORDED_ACTION, ACTION_NOT_SET -> {}
+        }
+    }
+
+    private void mergeCancel(String region, LocalAuditRecord record) {
+        LocalCancel cancel = record.getAction().getCancel();
+        EventTable events = center.getEvents();
+        long hardEndMillis = entryVersion > 1 ? record.getTimeMillis() + cancel.getRampMillis() : 0;
+        cancel.getEventIdsList().forEach(eventId -> events.recordLocalCancel(eventId, region, hardEndMillis));
+        for (int index = 0; index < record.getCancelledRevisionsCount(); index++) {
+            events.recordAppliedRevision(cancel.getEventIds(index), region, record.getCancelledRevisions(index));
         }
     }
 

@@ -27,8 +27,10 @@ final class RefusedAmends {
         if (event.getAmendedValuesCount() == 0 || shares.stream().anyMatch(EventTable::isUndelivered)) {
             return event;
         }
-        int appliedRevision =
-                shares.stream().mapToInt(Share::getAppliedRevision).max().orElse(0);
+        int appliedRevision = shares.stream()
+                .mapToInt(EventTable::getLastAcceptedRevision)
+                .max()
+                .orElse(0);
         EventRecord.Builder reverted = event.toBuilder().clearAmendedValues();
         event.getAmendedValuesList().stream()
                 .filter(values -> values.getAmendRevision() > appliedRevision)

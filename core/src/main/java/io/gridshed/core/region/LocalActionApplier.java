@@ -50,7 +50,14 @@ final class LocalActionApplier {
                 .setTimeMillis(context.timeMillis())
                 .setAction(action);
         switch (action.getActionCase()) {
-            case CANCEL -> record.getActionBuilder().setCancel(cancelEvents(action.getCancel()));
+            case CANCEL -> {
+                LocalCancel cancel = cancelEvents(action.getCancel());
+                record.getActionBuilder().setCancel(cancel);
+                if (formatVersion > 1) {
+                    cancel.getEventIdsList()
+                            .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
+                }
+            }
             case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
             case REMOVE_RESTRICTIONS ->
                 data.restrictions.removeRestrictions(
@@ -63,6 +70,13 @@ final class LocalActionApplier {
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         return data.auditLog.appendRecord(record);
+    }
+
+    private int findEffectiveRevision(String eventId) {
+        return data.events
+                .findEvent(eventId)
+                .map(tracked -> tracked.event().getEffectiveRevision())
+                .orElse(0);
     }
 
     /** Records the devices of the homes, which the center may have in other homes by the time of its merge. */

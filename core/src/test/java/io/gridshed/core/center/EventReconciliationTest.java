@@ -17,10 +17,13 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventReconciliationTest {
     private static final long END_MILLIS = CenterFixture.START_MILLIS + 3_600_000;
@@ -134,6 +137,45 @@ class EventReconciliationTest {
         cancelLocally(60_000);
 
         assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(center.nowMillis + 60_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void neverRefusesAnAmendThatALostCellApplied(boolean isConfirmed) {
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        Decision amend = applyAmendWithoutConfirmation();
+        if (isConfirmed) {
+            center.deliverEvents("north");
+        }
+
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell("north", backup)));
+        center.sendEpoch("north");
+        center.deliverAllItems();
+        center.deliverEvents("north");
+
+        assertThat(center.getProgress(amend).effectiveRegions()).containsExactly("north");
+        assertThat(getEvent().getTargetWatts()).isEqualTo(100);
+    }
+
+    @Test
+    void neverRefusesAnAmendThatALostCellAppliedBeforeItsOwnCancel() {
+        Decision amend = applyAmendWithoutConfirmation();
+        cancelLocally(0);
+
+        center.rebuildCell("north");
+        center.deliverEvents("north");
+
+        assertThat(center.getProgress(amend).effectiveRegions()).containsExactly("north");
+        assertThat(center.getCell("north").getEvents()).noneMatch(RegionEvent::isRunning);
+    }
+
+    private Decision applyAmendWithoutConfirmation() {
+        Decision amend = amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+        assertThat(deliverSpec(EventReconciliation.listDeliveries(center.state)
+                        .getFirst()
+                        .spec()))
+                .isEqualTo(Rejection.REJECTION_NONE);
+        return amend;
     }
 
     private EventRecord getEvent() {

@@ -40,6 +40,25 @@ class RestoreTest {
     private record Backup(List<SnapshotRecord> center, Map<String, List<SnapshotPart>> cells) {}
 
     @Test
+    void completesAMoveThatItsSourceAppliedDuringARebuild() {
+        fixture.importDevices("north", "", "d0");
+        addExemption("medical", "d0");
+        fixture.deliverAllItems();
+        releaseDevice("d0", "south");
+        Backup backup = takeBackup();
+        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(fixture.createCell("north", "rebuilt")));
+        fixture.sendEpoch("north");
+        while (fixture.deliverNextItem("north")) {
+            assertThat(fixture.findOwners("d0")).isEmpty();
+        }
+
+        fixture.restoreCenter(backup.center());
+
+        assertThat(fixture.findOwners("d0")).containsExactly("south");
+        assertThat(fixture.isExempt("south", "d0")).isTrue();
+    }
+
+    @Test
     void dispatchesInARestoredCellOnlyAfterTheLaterExemptions() {
         fixture.importDevices("north", "", "d0", "d1");
         addExemption("removed-later", "d0");

@@ -108,7 +108,7 @@ final class EventFacts {
             startMicros = Math.min(startMicros, resolveTime(attempt.startMicros()));
             earliestEndMicros = Math.min(earliestEndMicros, resolveTime(attempt.endMicros()));
             latestHardEndMicros = Math.max(latestHardEndMicros, resolveTime(attempt.hardEndMicros()));
- addRequestedEnd(attempt);
+            addRequestedEnd(attempt);
         } else if (!isRequestCommitted) {
             // The outcome stayed unknown, so the end may have moved to any time from then on.
             earliestEndMicros = Math.min(earliestEndMicros, attempt.sentMicros());

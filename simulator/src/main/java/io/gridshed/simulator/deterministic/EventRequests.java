@@ -65,7 +65,8 @@ final class EventRequests extends RequestSource {
                 random.nextInt(49, 52),
                 /* confirm= */ true);
         SimulatedOperator.Change change = operator.sendChange(
-                Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue()).withRequestedEnd(request.end()),
+                Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue())
+                        .withRequestedEnd(request.end()),
                 CENTER,
                 ApiCall.createCall("POST", "/v1/events").withJson(request));
         submittedEventIds.add(eventId);

@@ -1,6 +1,5 @@
 package io.gridshed.simulator.deterministic;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReferenceClock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +39,7 @@ final class SimulatedOperator {
             @Nullable String eventId,
             List<String> deviceIds,
             @Nullable JsonNode scope,
-@Nullable Long requestedEndMicros,
+            @Nullable Long requestedEndMicros,
             @Nullable String destinationRegion) {
         static Description ofEvent(String action, String eventId, @Nullable JsonNode scope) {
             return new Description(action, eventId, List.of(), scope, null, null);
@@ -54,7 +54,13 @@ final class SimulatedOperator {
         }
 
         Description withRequestedEnd(@Nullable Instant end) {
-            return new Description(action, eventId, deviceIds, scope, end == null ? null : ReferenceClock.toMicros(end), destinationRegion);
+            return new Description(
+                    action,
+                    eventId,
+                    deviceIds,
+                    scope,
+                    end == null ? null : ReferenceClock.toMicros(end),
+                    destinationRegion);
         }
     }
 
@@ -323,8 +329,8 @@ final class SimulatedOperator {
                 event == null ? null : event.targetMw(),
                 event == null ? null : ReferenceClock.toMicros(event.start()),
                 event == null ? null : ReferenceClock.toMicros(event.end()),
-event == null ? null : event.restoreWindowS(),
-description.requestedEndMicros(),
+                event == null ? null : event.restoreWindowS(),
+                description.requestedEndMicros(),
                 description.destinationRegion());
     }
 

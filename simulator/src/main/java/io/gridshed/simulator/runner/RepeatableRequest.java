@@ -59,8 +59,8 @@ record RepeatableRequest(
                 target.isNumber() ? target.doubleValue() : null,
                 event == null ? null : ReferenceClock.toMicros(event.start()),
                 event == null ? null : ReferenceClock.toMicros(event.end()),
-event == null ? null : event.restoreWindowS(),
-/* requestedEndMicros= */ null,
+                event == null ? null : event.restoreWindowS(),
+                /* requestedEndMicros= */ null,
                 getDestinationRegion());
     }
 }

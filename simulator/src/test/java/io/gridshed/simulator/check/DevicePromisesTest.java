@@ -298,10 +298,12 @@ class DevicePromisesTest {
 
         @Test
         void usesTheRequestedHardEndIfTheResponseShowsALaterCancel() {
-            HistoryBuilder history = new HistoryBuilder(100).setResponseHardEnd(20).submitEvent(10);
+            HistoryBuilder history =
+                    new HistoryBuilder(100).setResponseHardEnd(20).submitEvent(10);
             history.addRow(12, "n1", TRANSMITTED, createCurtailment(10, 700))
                     .addRow(2900, "s1", TRANSMITTED, createCurtailment(10, HistoryBuilder.HARD_END_SECONDS + 1))
-                    .assertViolates("which allow " + HistoryBuilder.toMicros(HistoryBuilder.HARD_END_SECONDS), Promise.P5);
+                    .assertViolates(
+                            "which allow " + HistoryBuilder.toMicros(HistoryBuilder.HARD_END_SECONDS), Promise.P5);
         }
 
         @Test

@@ -36,7 +36,7 @@ final class HistoryBuilder {
     private static final long START_SECONDS = 1_800_000_000;
 
     private final MemoryHistory history;
- private int responseHardEndSeconds = HARD_END_SECONDS;
+    private int responseHardEndSeconds = HARD_END_SECONDS;
 
     HistoryBuilder(int durationSeconds) {
         history = new MemoryHistory(new RunRecord(1, "test", 1, 4, toMicros(0), durationSeconds, 60));
@@ -165,8 +165,8 @@ final class HistoryBuilder {
                         null,
                         hasEvent ? toMicros(10) : null,
                         hasEvent ? toMicros(EVENT_END_SECONDS) : null,
-hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
-toMicros(EVENT_END_SECONDS),
+                        hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
+                        toMicros(EVENT_END_SECONDS),
                         null));
     }
 
@@ -199,7 +199,9 @@ toMicros(EVENT_END_SECONDS),
                         null,
                         null,
                         null,
-null, null, destination));
+                        null,
+                        null,
+                        destination));
     }
 
     HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {
