@@ -15,7 +15,10 @@ public enum EventAlarm {
             DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN, "too few devices report to measure the shed, so none is added"),
     NO_REPORTED_LOAD(
             DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD,
-            "a group of thermostats reports almost no load, and is not selected from");
+            "a group of thermostats reports almost no load, and is not selected from"),
+    DEAD_METERS(
+            DispatchAlarm.DISPATCH_ALARM_DEAD_METERS,
+            "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one");
 
     private final DispatchAlarm stored;
     private final String description;

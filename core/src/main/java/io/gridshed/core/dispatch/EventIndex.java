@@ -42,6 +42,7 @@ final class EventIndex {
     /** Seconds from the survey until each selected device should leave the event, or {@link Integer#MAX_VALUE}. */
     private int[] rotationSeconds = {};
 
+    private ThermostatActivity thermostatActivity = new ThermostatActivity();
     private final long creationLogIndex;
     private int indexedChangeCount;
 
@@ -69,7 +70,9 @@ final class EventIndex {
     /** Returns the index that results if a round commits {@code lateDesign}. It has taken in no change yet. */
     EventIndex appendStrata(EventDesign lateDesign) {
         EventDesign extended = EventDesigns.appendStrata(design, lateDesign, 0);
-        return new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex, orders);
+        var index = new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex, orders);
+        index.thermostatActivity = thermostatActivity;
+        return index;
     }
 
     /** Returns whether this indexes {@code committed}, and not the design of a round that was never applied. */
@@ -131,6 +134,11 @@ final class EventIndex {
 
     OverlapIndex.FinishedOverlap getFinishedOverlap() {
         return finishedOverlap;
+    }
+
+    /** Returns the only part that comes from reports instead of the log. */
+    ThermostatActivity getThermostatActivity() {
+        return thermostatActivity;
     }
 
     long getCreationLogIndex() {

@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.Bitmaps;
@@ -8,6 +9,7 @@ import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +75,7 @@ final class EventSampler {
             }
         });
         keepOverdueCommandsIfStalled(samples);
+        observeThermostats(selectedByOthers);
         return samples;
     }
 
@@ -139,6 +142,22 @@ final class EventSampler {
                 releasable,
                 rotating,
                 used);
+    }
+
+    private void observeThermostats(RoaringBitmap selectedByOthers) {
+        Strata strata = index.getStrata();
+        RoaringBitmap controls = RoaringBitmap.or(IntStream.range(0, strata.getStratumCount())
+                .filter(i -> strata.getDeviceType(i) == DeviceType.THERMOSTAT)
+                .mapToObj(strata::getMembers)
+                .iterator());
+        controls.andNot(event.selectedDevices());
+        controls.andNot(selectedByOthers);
+        boolean wasDetected = event.rounds()
+                .getLast()
+                .measurement()
+                .getAlarmsList()
+                .contains(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS);
+        index.getThermostatActivity().addReports(controls, reports, wasDetected, settings);
     }
 
     /** Returns the devices that left since the last round for another reason, such as an opt-out or a displacement. */

@@ -136,6 +136,9 @@ final class RoundControl {
         if (inputs.responses().stream().anyMatch(StratumResponse::isSuspended)) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD);
         }
+        if (inputs.getIndex().getThermostatActivity().hasDeadMeters()) {
+            measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS);
+        }
         if (!measurement.hasShedWatts()) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN);
         }

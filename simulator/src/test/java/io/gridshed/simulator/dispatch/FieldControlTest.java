@@ -172,6 +172,22 @@ class FieldControlTest {
         assertShedRatios(loop, 360, 660, 0.95, 1.05);
     }
 
+    @ParameterizedTest
+    @CsvSource({"half-zero, true", "field, false"})
+    void raisesAlarmForDeadMetersWithoutHistory(String variant, boolean isExpected) {
+        var loop = new ClosedLoop(FieldFleet.createVariant(variant, 1), ClosedLoop.ONE_REGION, 3000, 1);
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", 300_000, 60, 3600));
+        loop.runUntil(1900);
+        loop.regions.get("north").replaceLeader(false);
+        loop.runUntil(1930);
+
+        assertThat(ClosedLoop.getMeasurement(getEvent(loop))
+                        .getAlarmsList()
+                        .contains(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS))
+                .isEqualTo(isExpected);
+    }
+
     @Test
     void selectsNoThermostatWhenAllReportZero() {
         ClosedLoop loop = startEvent("all-zero");

@@ -9,7 +9,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Prints one line for each closed-loop run of {@link FieldHold}. docs/dispatch.md gives the command line. */
+/** Prints one line for each closed-loop run of {@link FieldHold}. docs/control.md gives the command line. */
 final class FieldStudy {
     private FieldStudy() {}
 
