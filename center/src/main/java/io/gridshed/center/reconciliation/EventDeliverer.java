@@ -58,8 +58,12 @@ final class EventDeliverer {
 
         DeliverEventResponse response = links.getLink(delivery.region()).deliverEvent(delivery.spec());
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
+        EventDelivered.Builder delivered = EventDelivered.newBuilder();
+        if (delivery.spec().getIsCancelled()) {
+            delivered.setCancelRampMillis(delivery.spec().getCancelRampMillis());
+        }
         replica.appendEntry(CenterEntry.newBuilder()
-                .setEventDelivered(EventDelivered.newBuilder()
+                .setEventDelivered(delivered
                         .setEventId(delivery.spec().getEventId())
                         .setRegion(delivery.region())
                         .setCellId(delivery.spec().getFence().getCellId())

@@ -291,6 +291,16 @@ public final class EventTable {
         if (event == null) {
             return;
         }
+        if (delivery.hasCancelRampMillis()) {
+            // This bound holds although a later cancel may still be undelivered.
+            updateShare(
+                    delivery.getEventId(),
+                    delivery.getRegion(),
+                    share -> share.toBuilder()
+                            .setHardEndMillis(
+                                    Math.min(share.getHardEndMillis(), nowMillis + delivery.getCancelRampMillis()))
+                            .build());
+        }
         // A region follows a cancel even where it accepts no further revision.
         int effectiveRevision =
                 event.getIsCancelled() ? delivery.getDeliveredRevision() : delivery.getAppliedRevision();

@@ -10,6 +10,7 @@ import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.OperatorRequest;
@@ -89,6 +90,27 @@ class CenterEventsTest {
         center.deliverEvents("north");
         assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("south");
         assertThat(center.getProgress(cancelEvent(0)).pendingRegions()).containsExactly("south");
+    }
+
+    @Test
+    void lowersTheHardEndForACancelThatASecondCancelHasOvertaken() {
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        cancelEvent(60_000);
+        cancelEvent(0);
+
+        for (String region : List.of("north", "south")) {
+            center.applyEntry(CenterEntry.newBuilder()
+                    .setEventDelivered(EventDelivered.newBuilder()
+                            .setEventId("E1")
+                            .setRegion(region)
+                            .setCellId(center.getCell(region).getHeader().getCellId())
+                            .setDeliveredRevision(2)
+                            .setAppliedRevision(2)
+                            .setCancelRampMillis(60_000)));
+        }
+
+        assertThat(getHardEndMillis()).isEqualTo(center.nowMillis + 60_000);
     }
 
     @Test

@@ -135,7 +135,7 @@ record ConvergenceChecker(
                         "has an opt-out state that its region lacks"));
     }
 
-    private static boolean isOwner(DeviceRegistry registry, String deviceId) {
+    static boolean isOwner(DeviceRegistry registry, String deviceId) {
         int deviceIndex = registry.findDeviceIndex(deviceId);
         return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex);
     }

@@ -100,7 +100,15 @@ final class RegistryRequests extends RequestSource {
         }
     }
 
-    void changeProgram() {
+    void definePrograms() {
+        PROGRAM_NAMES.forEach(this::changeProgram);
+    }
+
+    void changeAnyProgram() {
+        changeProgram(random.chooseItem(PROGRAM_NAMES));
+    }
+
+    private void changeProgram(String name) {
         var limits = new ProgramLimits(
                 random.nextBoolean() ? random.nextInt(1, 4) : null,
                 random.nextLong(20, 200),
@@ -111,7 +119,7 @@ final class RegistryRequests extends RequestSource {
                         Description.ofDevices("set_program", List.of()),
                         CENTER,
                         ApiCall.createCall(random.nextBoolean() ? "PUT" : "PATCH", "/v1/programs/{name}")
-                                .withParameter("name", random.chooseItem(PROGRAM_NAMES))
+                                .withParameter("name", name)
                                 .withJson(limits)),
                 Coverage.PROGRAM_CHANGED);
     }
@@ -178,12 +186,19 @@ final class RegistryRequests extends RequestSource {
         ApiCall call = ApiCall.createCall("POST", "/v1/credential-exports")
                 .withJson(new CredentialsRequest(null, List.of(home.deviceId)));
         operator.sendOnce(CENTER, call, operator.createRequestId(), response -> {
-            List<String> lines = response.body().lines().toList();
-            if (lines.size() < 2) {
+            List<String> fields = response.body()
+                    .lines()
+                    .skip(1)
+                    .flatMap(Splitter.on(',')::splitToStream)
+                    .toList();
+            // Credentials name the destination of a pending move, which a restore of the center can lose.
+            if (fields.isEmpty()
+                    || !ConvergenceChecker.isOwner(
+                            cluster.getCellState(fields.getLast()).getRegistry(), home.deviceId)) {
                 operator.retryLater("credentials of " + home.deviceId, () -> installCredentials(home, isNewUnit));
                 return;
             }
-            List<String> fields = Splitter.on(',').splitToList(lines.getLast());
+
             home.installCredentials(
                     new DeviceCredentials(
                             home.deviceId,

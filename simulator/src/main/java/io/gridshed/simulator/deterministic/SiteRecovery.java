@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.log.LogBackup;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.OperatorRecord;
@@ -108,6 +110,7 @@ final class SiteRecovery extends RequestSource {
     }
 
     private void replaceCell(String region) {
+        model.readings.addRebuild(region, Operation.NEVER);
         new FinalStateRecorder(context, cluster, homes).recordRounds(region);
         List<LogGroup> logs = cluster.getCell(region).getFirst().logs;
         LogBackup backup = random.drawBoolean(0.7) ? backups.get(region) : null;
@@ -116,9 +119,14 @@ final class SiteRecovery extends RequestSource {
         } else {
             RegionStateMachine state = loadCell(backup);
             // A restore cancels the events of the backup in this region.
-            state.getEvents()
-                    .forEach(event -> operator.recordPossibleChange(
-                            Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null)));
+            for (RegionEvent event : state.getEvents()) {
+                operator.recordPossibleChange(
+                        Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null));
+                model.events.addCancel(
+                        new Operation(region, context.getNowMicros()),
+                        event.getEventId(),
+                        /* coversReplacements= */ false);
+            }
             LogBackup readings = requireNonNull(readingsBackups.get(region));
             state.detachFromCell(backup.lastIndex() + 1, readings.startMillis());
             logs.getFirst()

@@ -46,11 +46,12 @@ final class Workload extends RequestSource {
                 context.parameters().requestGapMicros(),
                 () -> random.chooseItem(actions).run());
 
+        registry.definePrograms();
         openAdr.createProgram();
         repeatInSomeSeeds(0.4, 12, () -> chooseHomes(homes).forEach(homeFaults::disconnectHome));
         repeatInSomeSeeds(0.6, 20, registry::updateDevices);
         repeatInSomeSeeds(0.4, 8, registry::moveDevices);
-        repeatInSomeSeeds(0.3, 4, registry::changeProgram);
+        repeatInSomeSeeds(0.3, 4, registry::changeAnyProgram);
         repeatInSomeSeeds(0.4, 6, registry::removeAndEnrollInAnyRegion);
         repeatInSomeSeeds(0.4, 8, registry::rotateKey);
         repeatInSomeSeeds(0.7, 12, exemptions::addRemovableExemption);
