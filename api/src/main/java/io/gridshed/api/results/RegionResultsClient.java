@@ -13,6 +13,7 @@ import io.gridshed.api.results.proto.VersionRequest;
 import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.proto.SignedDocument;
 import java.time.Duration;
@@ -52,6 +53,19 @@ public final class RegionResultsClient {
         listVersions(request.getEventId());
         return parseManifest(
                 callRegion(PUBLICATION_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.requestVersion(request)));
+    }
+
+    /** Fails and waits as {@link #requestVersion} does. */
+    public RegionalView computeView(String eventId, String method) {
+        listVersions(eventId);
+        var request = VersionRequest.newBuilder()
+                .setEventId(eventId)
+                .setMethod(method)
+                .build();
+        return ResultEncoding.decompressJson(
+                callRegion(PUBLICATION_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.computeView(request))
+                        .getContent(),
+                RegionalView.class);
     }
 
     public List<PublishedManifest<RegionalManifest>> listVersions(String eventId) {

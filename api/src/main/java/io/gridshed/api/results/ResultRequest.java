@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for a result version that includes all present data.
  *
- * @param method by default that of the preceding version, or the configured one
+ * @param method the request is refused unless this is the settlement's method
  * @param reason recorded in the manifest, after the caller's name
  */
 public record ResultRequest(

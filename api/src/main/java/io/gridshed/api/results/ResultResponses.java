@@ -2,6 +2,8 @@ package io.gridshed.api.results;
 
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RegionalView;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
 import io.gridshed.core.verification.DeviceReadings;
@@ -13,6 +15,14 @@ public final class ResultResponses {
     public record Versions(List<ResultVersion> versions) {}
 
     public record RegionalVersions(List<PublishedManifest<RegionalManifest>> versions) {}
+
+    /** @param totals the sum over {@code regions}; it lacks {@code missingRegions} */
+    public record View(
+            String eventId,
+            String method,
+            ResultTotals totals,
+            List<String> missingRegions,
+            List<RegionalView> regions) {}
 
     public record Rows(List<ResultRow> rows) {}
 

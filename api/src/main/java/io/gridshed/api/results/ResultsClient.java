@@ -7,6 +7,7 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
+import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.ResultRow;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 public final class ResultsClient {
     public static final String NEWEST_VERSIONS_PATH = "/v1/results";
     public static final String EVENT_VERSIONS_PATH = "/v1/events/{event_id}/results";
+    public static final String METHOD_PATH = EVENT_VERSIONS_PATH + "/method";
+    public static final String VIEW_PATH = EVENT_VERSIONS_PATH + "/views/{method}";
     private static final int CONCURRENT_PAGE_COUNT = 4;
 
     /** Longer than a large region takes to publish, because a second request repeats the computation. */
@@ -40,17 +43,22 @@ public final class ResultsClient {
      * changed. The problem has status 409 while the event is running.
      */
     public ResultVersion requestVersion(String eventId, ResultRequest request) {
-        return client.sendRequest(
-                ApiRequest.createRequest("POST", EVENT_VERSIONS_PATH, eventId)
-                        .withJson(request)
-                        .withIdempotencyKey(UUID.randomUUID().toString())
-                        .withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1))
-                        .withHedgeDelay(REQUEST_HEDGE_DELAY),
-                ResultVersion.class);
+        return postRequest(EVENT_VERSIONS_PATH, eventId, request);
     }
 
     public ResultVersion requestVersion(String eventId) {
         return requestVersion(eventId, ResultRequest.DEFAULT);
+    }
+
+    /** Publishes a version with another method. The problem has status 409 unless every region can compute it. */
+    public ResultVersion changeMethod(String eventId, MethodChangeRequest request) {
+        return postRequest(METHOD_PATH, eventId, request);
+    }
+
+    /** Computes the event's figures under {@code method}, without any effect on its versions. */
+    public ResultResponses.View computeView(String eventId, BaselineMethod method) {
+        return awaitComputation(
+                ApiRequest.createRequest("GET", VIEW_PATH, eventId, method), ResultResponses.View.class);
     }
 
     /** Returns the center's versions of an event's result, oldest first. */
@@ -123,6 +131,21 @@ public final class ResultsClient {
                                 manifest.version())
                         .withQuery("device_id", deviceId),
                 DeviceProof.class);
+    }
+
+    private ResultVersion postRequest(String path, String eventId, Record body) {
+        return awaitComputation(
+                ApiRequest.createRequest("POST", path, eventId)
+                        .withJson(body)
+                        .withIdempotencyKey(UUID.randomUUID().toString()),
+                ResultVersion.class);
+    }
+
+    private <T> T awaitComputation(ApiRequest request, Class<T> responseType) {
+        return client.sendRequest(
+                request.withAttemptTimeout(RegionResultsClient.PUBLICATION_TIMEOUT.plusMinutes(1))
+                        .withHedgeDelay(REQUEST_HEDGE_DELAY),
+                responseType);
     }
 
     private static ApiRequest createPageRequest(String path, RegionalManifest manifest, int page) {

@@ -3,11 +3,14 @@ package io.gridshed.center.results;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.api.auth.Permission;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
+import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.results.MethodChangeRequest;
 import io.gridshed.api.results.RegionResultsClient;
 import io.gridshed.api.results.RegionalResultRoutes;
 import io.gridshed.api.results.ResultRequest;
@@ -20,6 +23,7 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.verification.BaselineMethod;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +79,19 @@ public final class CenterResults implements AutoCloseable {
                         "Bring an event's result up to date")
                 .acceptJson(ResultRequest.class)
                 .respondWithJson(ResultVersion.class, this::requestVersion));
+        routes.add(Route.defineRoute(
+                        "GET",
+                        ResultsClient.VIEW_PATH,
+                        Permission.REQUEST_RESULTS,
+                        "Compute an event's figures under a method, without changing its settlement")
+                .respondWithJson(ResultResponses.View.class, this::computeView));
+        routes.add(Route.defineRoute(
+                        "POST",
+                        ResultsClient.METHOD_PATH,
+                        Permission.WRITE_READINGS,
+                        "Change the method of an event's settlement")
+                .acceptJson(MethodChangeRequest.class)
+                .respondWithJson(ResultVersion.class, this::changeMethod));
         return routes;
     }
 
@@ -120,6 +137,29 @@ public final class CenterResults implements AutoCloseable {
         ResultRequest body = request.readJson(ResultRequest.class);
         audit.recordRequest(Caller.fromRequest(request), "request_results", List.of(eventId, body));
         return collector.requestVersion(body.toProto(eventId, request.getPrincipal()));
+    }
+
+    private ResultResponses.View computeView(Request request) {
+        BaselineMethod method;
+        try {
+            method = BaselineMethod.parseName(request.getPathParameter("method"));
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException(String.valueOf(e.getMessage()), e);
+        }
+        return collector.computeView(request.getPathParameter("event_id"), method.toString());
+    }
+
+    private ResultVersion changeMethod(Request request) throws IOException {
+        String eventId = request.getPathParameter("event_id");
+        MethodChangeRequest body = request.readJson(MethodChangeRequest.class);
+        if (!Boolean.TRUE.equals(body.confirm())) {
+            throw ProblemType.CONFIRMATION_REQUIRED.createException(
+                    ("method=%s would replace the settlement of event_id=%s, and the next statement"
+                                    + " would adjust its payments. Compare the method's view with the settlement, then confirm the change (--confirm, or confirm=true).")
+                            .formatted(body.method(), eventId));
+        }
+        audit.recordRequest(Caller.fromRequest(request), "change_result_method", List.of(eventId, body));
+        return collector.changeMethod(body.toProto(eventId, request.getPrincipal()));
     }
 
     private void collectVersions() {

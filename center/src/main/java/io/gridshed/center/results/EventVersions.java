@@ -51,8 +51,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
     String findListedHash(String eventId, String region, int version) {
         log.awaitBarrier();
         return chains.getVersions(eventId).reversed().stream()
-                .map(entry -> ResultEncoding.parseManifest(
-                        SignedManifest.fromProto(entry.getManifest()), EventManifest.class))
+                .map(EventVersions::parseEventManifest)
                 .flatMap(published -> published.manifest().regions().stream())
                 .filter(reference -> reference.region().equals(region) && reference.version() == version)
                 .map(RegionReference::hash)
@@ -167,9 +166,13 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
                 .isEmpty();
     }
 
+    static PublishedManifest<EventManifest> parseEventManifest(EventVersionEntry entry) {
+        return ResultEncoding.parseManifest(SignedManifest.fromProto(entry.getManifest()), EventManifest.class);
+    }
+
     private static ResultVersion parseEntry(EventVersionEntry entry) {
         return new ResultVersion(
-                ResultEncoding.parseManifest(SignedManifest.fromProto(entry.getManifest()), EventManifest.class),
+                parseEventManifest(entry),
                 entry.getRegionalManifestsList().stream()
                         .map(RegionResultsClient::parseManifest)
                         .toList());

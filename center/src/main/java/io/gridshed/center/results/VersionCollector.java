@@ -1,12 +1,24 @@
 package io.gridshed.center.results;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.results.RegionResultsClient;
+import io.gridshed.api.results.ResultResponses;
+import io.gridshed.api.results.proto.MethodUse;
 import io.gridshed.api.results.proto.VersionRequest;
+import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RegionalView;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.proto.EventVersionEntry;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
@@ -15,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,12 +43,25 @@ final class VersionCollector {
     /** Regions publish at slightly different times; waiting this long for the others avoids a version for each. */
     static final long BATCH_DELAY_MILLIS = 60_000;
 
+    /** A region that has lost many events would otherwise delay each pass by two round trips per event. */
+    private static final long UNKNOWN_EVENT_RETRY_MILLIS = 600_000;
+
+    private record Share(String eventId, String region) {}
+
     private final EventVersions versions;
     private final List<String> allRegions;
     private final Function<String, RegionResultsClient> regionClients;
 
     /** When the background task first saw a regional version that the center does not list yet. */
     private final Map<String, Long> pendingSinceMillis = new HashMap<>();
+
+    private final Map<Share, Long> retryMillis = new ConcurrentHashMap<>();
+
+    /** Each pass needs the newest manifest of every event that ever ran. Weak keys are compared by identity. */
+    private final LoadingCache<EventVersionEntry, EventManifest> parsedManifests = CacheBuilder.newBuilder()
+            .weakKeys()
+            .build(CacheLoader.from(
+                    entry -> EventVersions.parseEventManifest(entry).manifest()));
 
     VersionCollector(
             EventVersions versions, List<String> allRegions, Function<String, RegionResultsClient> regionClients) {
@@ -53,22 +79,54 @@ final class VersionCollector {
                 region -> List.of(regionClients.apply(region).requestVersion(request)),
                 failures);
         if (answers.isEmpty()) {
-            boolean isRefused =
-                    failures.stream().anyMatch(status -> status.getCode() == Status.Code.FAILED_PRECONDITION);
-            throw (isRefused ? ProblemType.REFUSED : ProblemType.UNAVAILABLE)
-                    .createException("No region has a result: "
-                            + failures.stream()
-                                    .map(Status::getDescription)
-                                    .sorted()
-                                    .collect(Collectors.joining("; ")));
+            throw reportFailures(failures);
         }
         return versions.publishVersion(request.getEventId(), answers, this::isSuccessor);
     }
 
+    /** Sums the views of the regions that answer. Thread-safe. */
+    ResultResponses.View computeView(String eventId, String method) {
+        Queue<Status> failures = new ConcurrentLinkedQueue<>();
+        List<RegionalView> views = computeRegionalViews(eventId, method, failures);
+        if (views.isEmpty()) {
+            throw reportFailures(failures);
+        }
+        List<String> missingRegions = new ArrayList<>(versions.getRegions(eventId));
+        views.forEach(view -> missingRegions.remove(view.region()));
+        return new ResultResponses.View(
+                eventId,
+                method,
+                ResultTotals.sumTotals(Lists.transform(views, RegionalView::totals)),
+                missingRegions,
+                views);
+    }
+
+    /** Changes no region's method unless each region that knows the event has just computed it. Thread-safe. */
+    ResultVersion changeMethod(VersionRequest request) {
+        Queue<Status> failures = new ConcurrentLinkedQueue<>();
+        computeRegionalViews(request.getEventId(), request.getMethod(), failures);
+        failures.removeIf(status -> status.getCode() == Status.Code.NOT_FOUND);
+        if (!failures.isEmpty()) {
+            throw ProblemType.REFUSED.createException(
+                    "The method is unchanged, because a region cannot compute it: " + describeFailures(failures));
+        }
+        ResultVersion version = requestVersion(request);
+        List<String> unchangedRegions = version.listRegionalManifests().stream()
+                .filter(regional -> !regional.parameters().method().toString().equals(request.getMethod()))
+                .map(RegionalManifest::region)
+                .toList();
+        if (!unchangedRegions.isEmpty()) {
+            throw ProblemType.PENDING.createException("regions=%s have not confirmed method=%s. Repeat the request."
+                    .formatted(unchangedRegions, request.getMethod()));
+        }
+        return version;
+    }
+
     /** Lists what the regions have published by themselves, and asks missing regions again. Not thread-safe. */
     void collectVersions() {
-        Map<String, ResultVersion> newestByEventId = versions.streamNewestVersions("")
-                .collect(Collectors.toMap(version -> version.event().manifest().eventId(), version -> version));
+        Map<String, EventManifest> newestByEventId = Maps.uniqueIndex(
+                Lists.transform(versions.chains().listNewestVersions(""), parsedManifests::getUnchecked),
+                EventManifest::eventId);
         Map<String, List<PublishedManifest<RegionalManifest>>> additionsByEventId =
                 callRegions(
                                 allRegions,
@@ -78,7 +136,7 @@ final class VersionCollector {
                         .collect(Collectors.groupingBy(
                                 regional -> regional.manifest().eventId(), TreeMap::new, Collectors.toList()));
         pendingSinceMillis.keySet().retainAll(additionsByEventId.keySet());
-        long nowMillis = versions.timeSource().getMonotonicNanos() / 1_000_000;
+        long nowMillis = getMonotonicMillis();
         additionsByEventId.forEach((eventId, additions) -> {
             List<String> eventRegions = versions.log().findRegions(eventId).orElse(List.of());
             additions.removeIf(
@@ -86,9 +144,9 @@ final class VersionCollector {
             List<String> addedRegions = additions.stream()
                     .map(regional -> regional.manifest().region())
                     .toList();
-            ResultVersion newest = newestByEventId.get(eventId);
-            boolean fillsGap = newest != null
-                    && newest.event().manifest().missingRegions().stream().anyMatch(addedRegions::contains);
+            EventManifest newest = newestByEventId.get(eventId);
+            boolean fillsGap =
+                    newest != null && newest.missingRegions().stream().anyMatch(addedRegions::contains);
             boolean isDue =
                     nowMillis - pendingSinceMillis.computeIfAbsent(eventId, _ -> nowMillis) >= BATCH_DELAY_MILLIS;
             if (!additions.isEmpty() && (fillsGap || isDue || addedRegions.containsAll(eventRegions))) {
@@ -116,10 +174,10 @@ final class VersionCollector {
     }
 
     private List<PublishedManifest<RegionalManifest>> fetchAdditions(
-            String region, Map<String, ResultVersion> newestByEventId) {
+            String region, Map<String, EventManifest> newestByEventId) {
         Map<String, Integer> knownVersions = new HashMap<>();
         newestByEventId.forEach((eventId, version) -> {
-            for (RegionReference reference : version.event().manifest().regions()) {
+            for (RegionReference reference : version.regions()) {
                 if (reference.region().equals(region)) {
                     knownVersions.put(eventId, reference.version());
                 }
@@ -128,28 +186,60 @@ final class VersionCollector {
         RegionResultsClient client = regionClients.apply(region);
         List<PublishedManifest<RegionalManifest>> additions = new ArrayList<>(client.listNewVersions(knownVersions));
         newestByEventId.forEach((eventId, version) -> {
-            if (version.event().manifest().missingRegions().contains(region)
+            var share = new Share(eventId, region);
+            long nowMillis = getMonotonicMillis();
+            if (version.missingRegions().contains(region)
+                    && nowMillis >= retryMillis.getOrDefault(share, nowMillis)
                     && additions.stream()
                             .noneMatch(regional -> regional.manifest().eventId().equals(eventId))) {
                 VersionRequest request = VersionRequest.newBuilder()
                         .setEventId(eventId)
-                        .setMethod(version.regions()
+                        .setMethodUse(MethodUse.METHOD_USE_INITIAL)
+                        .setMethod(versions.listVersions(eventId)
+                                .getLast()
+                                .regions()
                                 .getFirst()
                                 .manifest()
                                 .parameters()
                                 .method()
                                 .toString())
-                        .setReason("The region was missing from version "
-                                + version.event().manifest().version())
+                        .setReason("The region was missing from version " + version.version())
                         .build();
                 try {
                     additions.add(client.requestVersion(request));
                 } catch (StatusRuntimeException e) {
                     LOG.debug("region={} has no result for event_id={} yet: {}", region, eventId, e.getStatus());
+                    if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
+                        retryMillis.put(share, nowMillis + UNKNOWN_EVENT_RETRY_MILLIS);
+                    }
                 }
             }
         });
         return additions;
+    }
+
+    private long getMonotonicMillis() {
+        return versions.timeSource().getMonotonicNanos() / 1_000_000;
+    }
+
+    private List<RegionalView> computeRegionalViews(String eventId, String method, Queue<Status> failures) {
+        versions.log().awaitBarrier();
+        return callRegions(
+                versions.getRegions(eventId),
+                region -> List.of(regionClients.apply(region).computeView(eventId, method)),
+                failures);
+    }
+
+    private static ProblemException reportFailures(Queue<Status> failures) {
+        boolean isRefused = failures.stream().anyMatch(status -> status.getCode() == Status.Code.FAILED_PRECONDITION)
+                || failures.stream().allMatch(status -> status.getCode() == Status.Code.NOT_FOUND);
+        return isRefused
+                ? ProblemType.REFUSED.createException(describeFailures(failures))
+                : ProblemType.UNAVAILABLE.createException("No region has a result: " + describeFailures(failures));
+    }
+
+    private static String describeFailures(Queue<Status> failures) {
+        return failures.stream().map(Status::getDescription).distinct().sorted().collect(Collectors.joining("; "));
     }
 
     /** Calls the regions concurrently, and adds the status of each failed call to {@code failures}. */

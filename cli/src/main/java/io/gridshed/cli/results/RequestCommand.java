@@ -24,7 +24,7 @@ final class RequestCommand extends OperatorCommand {
     @Option(
             names = "--method",
             paramLabel = "NAME",
-            description = "${COMPLETION-CANDIDATES} (default: the preceding version's, or the configured one).")
+            description = "Refuse unless the settlement has this method. For another, see 'view' and 'change-method'.")
     private @Nullable BaselineMethod method;
 
     @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the manifest.")

@@ -9,6 +9,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             ShowCommand.class,
             RequestCommand.class,
+            ViewCommand.class,
+            ChangeMethodCommand.class,
             DiffCommand.class,
             ExportCommand.class,
             ProofCommand.class,

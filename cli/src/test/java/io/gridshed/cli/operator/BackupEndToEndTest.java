@@ -43,7 +43,7 @@ class BackupEndToEndTest {
             cluster.runForJson("device move moved --to south");
             cluster.runForJson("device exempt early --reason later");
             String lostHash = publishResult("lost", "north");
-            cluster.runForJson("results request restated --method average_10");
+            cluster.runForJson("results change-method restated --method average_10 --reason tariff --confirm");
 
             assertThat(backup.resolve("center.center.zip.enc"))
                     .content(StandardCharsets.ISO_8859_1)

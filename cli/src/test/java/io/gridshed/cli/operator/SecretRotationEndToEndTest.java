@@ -48,7 +48,8 @@ class SecretRotationEndToEndTest {
                 assertThat(exportKey(deviceId))
                         .isEqualTo(HexFormat.of().formatHex(newSecret.deriveKey(deviceId, 1_000_000)));
             }
-            JsonNode version = cluster.runForJson("results request E1 --method average_10");
+            JsonNode version =
+                    cluster.runForJson("results change-method E1 --method average_10 --reason tariff --confirm");
             cluster.runForJson("results export E1 --output", directory.resolve("export"));
             assertThat(auditExport(version, secrets.getResultsPublicKeyFile())).startsWith("PASSED");
             assertThat(auditExport(version, earlierPublicKey)).contains("version-2", "the signature is invalid");

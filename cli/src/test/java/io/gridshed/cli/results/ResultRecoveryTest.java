@@ -153,6 +153,17 @@ class ResultRecoveryTest {
     }
 
     @Test
+    void refusesTheResultOfAnEventThatItsOnlyRegionHasLost() throws IOException {
+        cluster.runEvent(List.of());
+        cluster.rebuildRegion(north).finishRebuild(List.of("E1"), List.of());
+
+        CommandOutput request = cluster.runResultsCommand("request", "E1");
+
+        assertThat(request.exitStatus()).isEqualTo(1);
+        assertThat(request.err()).contains("has lost it in a rebuild or restore");
+    }
+
+    @Test
     void settlesTheNewestVersionThatTheBackupHas() throws IOException {
         publishFirstVersion();
         restoreFirstVersion(publishCorrection(100));

@@ -8,10 +8,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.MethodChangeRequest;
 import io.gridshed.api.results.ResultRequest;
-import io.gridshed.api.results.ResultResponses;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.core.results.EventManifest;
@@ -145,12 +143,7 @@ class ResultVersionsTest {
         cluster.client.requestVersion("E1");
         for (int wattHours = 1; wattHours <= 3; wattHours++) {
             north.addReadings(List.of(new Reading(DEVICE, 0, wattHours, Kind.CORRECTION)));
-            try (OperatorClient region = OperatorClient.connectToSite(cluster.directory, "north")) {
-                region.sendRequest(
-                        ApiRequest.createRequest("POST", "/v1/events/E1/results/regions/north/versions")
-                                .withJson(ResultRequest.DEFAULT),
-                        ResultResponses.RegionalVersions.class);
-            }
+            cluster.requestRegionalVersion("north", ResultRequest.DEFAULT);
         }
 
         assertThat(cluster.client
@@ -171,7 +164,8 @@ class ResultVersionsTest {
         cluster.client.requestVersion("E1");
         north.addReadings(List.of(new Reading(CANDIDATES.getFirst(), 0, 9000, Kind.CORRECTION)));
         cluster.client.requestVersion("E1");
-        ResultVersion version = cluster.client.requestVersion("E1", new ResultRequest("average_10", "tariff"));
+        ResultVersion version =
+                cluster.client.changeMethod("E1", new MethodChangeRequest("average_10", "tariff", true));
 
         assertThat(listChanges(2)).containsExactly("north" + DEVICE + " readings_conflicted 0");
         assertThat(listChanges(3))
@@ -414,8 +408,8 @@ class ResultVersionsTest {
     }
 
     private List<Long> computeShedByDevice(String eventId, List<Integer> devices) {
-        var request = new ResultRequest(BaselineMethod.AVERAGE_10.toString(), null);
-        Map<String, ResultRow> rows = readRows(cluster.client.requestVersion(eventId, request));
+        var request = new MethodChangeRequest(BaselineMethod.AVERAGE_10.toString(), "tariff", true);
+        Map<String, ResultRow> rows = readRows(cluster.client.changeMethod(eventId, request));
         return devices.stream()
                 .map(deviceIndex -> rows.get("north" + deviceIndex))
                 .map(row -> row == null ? null : row.shedWh())

@@ -26,14 +26,12 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.region.proto.TimePeriod;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.InMemoryLog;
 import java.time.Duration;
@@ -41,15 +39,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A region with the real control and result state machines, hourly readings in memory, and a simulated clock. */
-final class SimulatedRegion implements ControlPlane, ReadingSource {
+final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     /** A Friday at 16:00 in UTC, the region's time zone. */
     static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
 
@@ -86,6 +84,7 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     final String name;
     final ResultStore store;
     final InMemoryLog log;
+    final AtomicLong loadedReadingCount = new AtomicLong();
 
     /** Applies to the next enrollment. */
     MeteringKind metering = MeteringKind.METERED;
@@ -219,12 +218,12 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     @Override
     public synchronized ReadingBlock readBlock(ReadingQuery query) {
         ReadingBlock block = new ReadingBlock(query, getIntervalSeconds());
+        loadedReadingCount.addAndGet((long) query.countDevices() * block.getIntervalCount());
         for (LoggedReading logged : readings) {
             Reading reading = logged.reading;
             long startMillis = reading.computeStartMillis();
             if (logged.logIndex > query.readingsIndex()
-                    || reading.deviceIndex < query.firstDeviceIndex()
-                    || reading.deviceIndex >= query.endDeviceIndex()
+                    || !query.containsDevice(reading.deviceIndex)
                     || startMillis < query.startMillis()
                     || startMillis >= query.endMillis()) {
                 continue;
@@ -260,36 +259,6 @@ final class SimulatedRegion implements ControlPlane, ReadingSource {
     @Override
     public long getRegionTimeMillis() {
         return nowMillis;
-    }
-
-    @Override
-    public boolean isClockValid() {
-        return true;
-    }
-
-    @Override
-    public boolean isLeader() {
-        return true;
-    }
-
-    @Override
-    public CompletableFuture<Void> startReadBarrier() {
-        return CompletableFuture.completedFuture(null);
-    }
-
-    @Override
-    public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
-        throw new UnsupportedOperationException("The verifier appends no rounds");
-    }
-
-    @Override
-    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
-        throw new UnsupportedOperationException("The verifier appends no waivers");
-    }
-
-    @Override
-    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
-        throw new UnsupportedOperationException("The verifier reports no opt-outs");
     }
 
     private void applyChange(Consumer<RegistryChange.Builder> setContent) {

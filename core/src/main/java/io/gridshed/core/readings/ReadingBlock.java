@@ -6,8 +6,9 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * The answer to a {@link ReadingQuery}: a dense table of devices by intervals. {@code intervalOffset} counts from the
- * query's start. Adding readings in log order deduplicates them. Not thread-safe while it is being filled.
+ * The answer to a {@link ReadingQuery}: a dense table of its devices by intervals. {@code intervalOffset} counts from the
+ * query's start. Adding readings in log order deduplicates them, and those of other devices are ignored.
+ * Not thread-safe while it is being filled.
  */
 public final class ReadingBlock {
     /** Fewer readings are added faster one by one. */
@@ -30,7 +31,7 @@ public final class ReadingBlock {
                 intervalSeconds);
         this.query = query;
         intervalCount = Math.toIntExact((query.endMillis() - query.startMillis()) / intervalMillis);
-        int cellCount = Math.multiplyExact(query.endDeviceIndex() - query.firstDeviceIndex(), intervalCount);
+        int cellCount = Math.multiplyExact(query.countDevices(), intervalCount);
         energyWattHours = new int[cellCount];
         curtailedSeconds = new char[cellCount];
         flags = new byte[cellCount];
@@ -90,6 +91,9 @@ public final class ReadingBlock {
 
     /** Adds an uploaded or imported reading. The first one counts; a later, different one sets the conflict flag. */
     public void addReading(int deviceIndex, int intervalOffset, int wattHours, int seconds, boolean isImpossible) {
+        if (!query.containsDevice(deviceIndex)) {
+            return;
+        }
         int cell = getCell(deviceIndex, intervalOffset);
         if (flags[cell] == 0) {
             energyWattHours[cell] = wattHours;
@@ -104,6 +108,9 @@ public final class ReadingBlock {
     /** Adds {@code count} consecutive readings from {@code wattHours[sourceOffset]}, none of them impossible. */
     public void addReadings(
             int deviceIndex, int intervalOffset, int[] wattHours, int sourceOffset, int count, int seconds) {
+        if (!query.containsDevice(deviceIndex)) {
+            return;
+        }
         int cell = getCell(deviceIndex, Objects.checkFromIndexSize(intervalOffset, count, intervalCount));
         if (count >= MIN_BULK_COUNT && Arrays.equals(flags, cell, cell + count, missingFlags, 0, count)) {
             System.arraycopy(wattHours, sourceOffset, energyWattHours, cell, count);
@@ -119,13 +126,15 @@ public final class ReadingBlock {
 
     /** Replaces the energy of a reading, present or not. Only a later correction changes it again. */
     public void addCorrection(int deviceIndex, int intervalOffset, int wattHours) {
+        if (!query.containsDevice(deviceIndex)) {
+            return;
+        }
         int cell = getCell(deviceIndex, intervalOffset);
         energyWattHours[cell] = wattHours;
         flags[cell] = ReadingFlags.PRESENT | ReadingFlags.CORRECTED;
     }
 
     private int getCell(int deviceIndex, int intervalOffset) {
-        return (deviceIndex - query.firstDeviceIndex()) * intervalCount
-                + Objects.checkIndex(intervalOffset, intervalCount);
+        return query.findRow(deviceIndex) * intervalCount + Objects.checkIndex(intervalOffset, intervalCount);
     }
 }

@@ -2,15 +2,24 @@ package io.gridshed.core.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
 /**
  * A range of devices and a range of time, as of a readings log index.
  *
  * @param endDeviceIndex exclusive
  * @param startMillis the start of the first interval, on the interval grid
  * @param endMillis the end of the last interval, on the interval grid
+ * @param selectedDevices the only devices of the range to read; null for all. It must not be modified.
  */
 public record ReadingQuery(
-        long readingsIndex, int firstDeviceIndex, int endDeviceIndex, long startMillis, long endMillis) {
+        long readingsIndex,
+        int firstDeviceIndex,
+        int endDeviceIndex,
+        long startMillis,
+        long endMillis,
+        @Nullable RoaringBitmap selectedDevices) {
     public ReadingQuery {
         checkArgument(
                 0 <= firstDeviceIndex && firstDeviceIndex <= endDeviceIndex,
@@ -18,5 +27,35 @@ public record ReadingQuery(
                 firstDeviceIndex,
                 endDeviceIndex);
         checkArgument(startMillis <= endMillis, "startMillis=%s is after endMillis=%s", startMillis, endMillis);
+    }
+
+    public ReadingQuery(
+            long readingsIndex, int firstDeviceIndex, int endDeviceIndex, long startMillis, long endMillis) {
+        this(readingsIndex, firstDeviceIndex, endDeviceIndex, startMillis, endMillis, /* selectedDevices= */ null);
+    }
+
+    public int countDevices() {
+        return selectedDevices == null ? endDeviceIndex - firstDeviceIndex : selectedDevices.getCardinality();
+    }
+
+    public boolean containsDevice(int deviceIndex) {
+        return selectedDevices == null
+                ? deviceIndex >= firstDeviceIndex && deviceIndex < endDeviceIndex
+                : selectedDevices.contains(deviceIndex);
+    }
+
+    /** Returns the first queried device at or after {@code deviceIndex}, or {@code endDeviceIndex} if there is none. */
+    public int findNextDevice(int deviceIndex) {
+        long next = selectedDevices == null ? deviceIndex : selectedDevices.nextValue(deviceIndex);
+        return next < 0 ? endDeviceIndex : Math.clamp(next, firstDeviceIndex, endDeviceIndex);
+    }
+
+    /** Returns the number of queried devices before {@code deviceIndex}, which must be one of them. */
+    int findRow(int deviceIndex) {
+        if (selectedDevices == null) {
+            return deviceIndex - firstDeviceIndex;
+        }
+        checkArgument(selectedDevices.contains(deviceIndex), "deviceIndex=%s is not in selectedDevices", deviceIndex);
+        return selectedDevices.rank(deviceIndex) - 1;
     }
 }

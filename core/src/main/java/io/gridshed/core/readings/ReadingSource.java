@@ -1,5 +1,7 @@
 package io.gridshed.core.readings;
 
+import org.roaringbitmap.RoaringBitmap;
+
 /** Reads deduplicated readings as of a readings log index. Thread-safe; parallel reads scale with cores. */
 public interface ReadingSource {
     /** Returns the length of an interval. Intervals start at multiples of it since the Unix epoch. */
@@ -13,6 +15,11 @@ public interface ReadingSource {
      * @throws ReadingsExpiredException if retention has removed part of the time range
      */
     ReadingBlock readBlock(ReadingQuery query);
+
+    /** Runs {@code reads}, whose queries select subsets of {@code devices}, and lets those queries share work. */
+    default void runBatch(RoaringBitmap devices, Runnable reads) {
+        reads.run();
+    }
 
     /**
      * Returns an upper bound on the index of the last applied entry that stored a reading or correction from

@@ -98,12 +98,16 @@ public record RegionEvent(
             return Optional.empty();
         }
         List<AssignmentChange> earlierChanges = getPrefix(changes, AssignmentChange::logIndex, controlIndex);
-        var assigned = new RoaringBitmap();
-        var selected = new RoaringBitmap();
-        for (AssignmentChange change : earlierChanges) {
-            assigned.or(change.addedDevices());
-            assigned.andNot(change.releasedDevices());
-            selected.or(change.addedDevices());
+        RoaringBitmap assigned = assignedDevices;
+        RoaringBitmap selected = selectedDevices;
+        if (earlierChanges.size() < changes.size()) {
+            assigned = new RoaringBitmap();
+            selected = new RoaringBitmap();
+            for (AssignmentChange change : earlierChanges) {
+                assigned.or(change.addedDevices());
+                assigned.andNot(change.releasedDevices());
+                selected.or(change.addedDevices());
+            }
         }
         return Optional.of(new RegionEvent(
                 earlierRevisions,

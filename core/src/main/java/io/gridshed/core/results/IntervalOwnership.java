@@ -9,6 +9,7 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -70,6 +71,9 @@ final class IntervalOwnership {
 
     /** Returns the assignments of each slot of a page, in log order. All are empty if no other event has a device there. */
     List<List<Assignment>> listAssignments(int firstIndex) {
+        if (extents.size() == 1) {
+            return Collections.nCopies(PAGE_SIZE, List.of());
+        }
         List<List<Assignment>> bySlot = Stream.<List<Assignment>>generate(ArrayList::new)
                 .limit(PAGE_SIZE)
                 .toList();

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
@@ -147,6 +148,11 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         // Checking afterwards also covers a deletion during the read.
         changes.checkRetained(query.startMillis(), query.endMillis());
         return block;
+    }
+
+    @Override
+    public void runBatch(RoaringBitmap devices, Runnable reads) {
+        store.runBatch(devices, reads);
     }
 
     @Override

@@ -16,11 +16,15 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a version before it is published. It does not depend on the number or the timing of threads. */
 record ComputedVersion(List<Page> pages, List<ControlSums> controlSums, ResultSummary summary) {
+    /** About 56 MB: the inputs of 10,000 devices in a three-hour event with ten days of 300 s readings. */
+    private static final int MAX_CACHED_READING_COUNT = 8_000_000;
+
     record Page(HashCode root, ByteString content, ResultSummary summary) {}
 
     static ComputedVersion computeVersion(
@@ -30,10 +34,15 @@ record ComputedVersion(List<Page> pages, List<ControlSums> controlSums, ResultSu
             ForkJoinPool workers) {
         Verifier verifier = new Verifier(readings.parameters());
         int pageCount = participants.countPages();
+        var cacheBudget = new Semaphore(MAX_CACHED_READING_COUNT);
+        var loaders = new PageLoader[pageCount];
         List<ControlSums> controlSums = workers.submit(() -> IntStream.range(0, pageCount)
                         .parallel()
-                        .mapToObj(
-                                page -> verifier.sumControls(participants.listParticipants(page, List.of()), readings))
+                        .mapToObj(page -> {
+                            List<Participant> devices = participants.listParticipants(page, List.of());
+                            loaders[page] = new PageLoader(readings, devices, cacheBudget);
+                            return verifier.sumControls(devices, loaders[page]);
+                        })
                         .reduce(List.of(), ControlSums::mergeSums))
                 .join();
         List<Page> pages = workers.submit(() -> IntStream.range(0, pageCount)
@@ -41,7 +50,7 @@ record ComputedVersion(List<Page> pages, List<ControlSums> controlSums, ResultSu
                         .mapToObj(page -> {
                             List<ResultRow> previousRows = previous == null ? List.of() : previous.readRows(page);
                             List<Participant> devices = participants.listParticipants(page, previousRows);
-                            return encodePage(verifier.computeRows(devices, readings, controlSums));
+                            return encodePage(verifier.computeRows(devices, loaders[page], controlSums));
                         })
                         .toList())
                 .join();

@@ -41,14 +41,15 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
 
     @Override
     public void requestVersion(VersionRequest request, StreamObserver<SignedDocument> response) {
-        answerCall(response, () -> {
-            BaselineMethod method =
-                    request.getMethod().isEmpty() ? null : BaselineMethod.parseName(request.getMethod());
-            return publisher
-                    .publishVersion(request.getEventId(), method, request.getReason())
-                    .signed()
-                    .toProto();
-        });
+        answerCall(response, () -> publisher.publishVersion(request).signed().toProto());
+    }
+
+    @Override
+    public void computeView(VersionRequest request, StreamObserver<CompressedJson> response) {
+        answerCall(
+                response,
+                () -> compressResponse(
+                        publisher.computeView(request.getEventId(), BaselineMethod.parseName(request.getMethod()))));
     }
 
     @Override

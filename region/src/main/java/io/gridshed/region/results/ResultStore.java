@@ -114,7 +114,8 @@ public final class ResultStore implements StateMachine, RetentionPins {
                             convertRanges(entry.getBeginAttempt().getInputRangesList()));
                     yield "";
                 }
-                case ADD_PART -> addPart(entry.getAddPart());
+                case ADD_PART -> addParts(List.of(entry.getAddPart()));
+                case ADD_PARTS -> addParts(entry.getAddParts().getPartsList());
                 case PUBLISH_VERSION -> publishVersion(entry.getPublishVersion());
                 case RELEASE_EVIDENCE_BEFORE_MILLIS -> {
                     releaseEvidence(entry.getReleaseEvidenceBeforeMillis());
@@ -201,11 +202,13 @@ public final class ResultStore implements StateMachine, RetentionPins {
                 retainedMillis.subRangeSet(Range.atLeast(releasedBeforeMillis)).asRanges());
     }
 
-    private String addPart(AddPart part) {
-        if (part.getAttemptId() != openAttemptId) {
-            return describeClosedAttempt(part.getAttemptId());
+    private String addParts(List<AddPart> parts) {
+        for (AddPart part : parts) {
+            if (part.getAttemptId() != openAttemptId) {
+                return describeClosedAttempt(part.getAttemptId());
+            }
+            openParts.put(part.getPartIndex(), part);
         }
-        openParts.put(part.getPartIndex(), part);
         return "";
     }
 

@@ -11,6 +11,7 @@ import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The reading store as of one index, addressed by the interval offsets of one event. */
 record StoredReadings(ReadingSource source, long readingsIndex, VerificationParameters parameters)
@@ -26,11 +27,21 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
 
     @Override
     public @Nullable ReadingBlock loadReadings(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
+        return loadReadings(firstDeviceIndex, endDeviceIndex, /* selectedDevices= */ null, intervals);
+    }
+
+    /** @param selectedDevices see {@link ReadingQuery} */
+    @Nullable
+    ReadingBlock loadReadings(
+            int firstDeviceIndex,
+            int endDeviceIndex,
+            @Nullable RoaringBitmap selectedDevices,
+            IntervalRange intervals) {
         TimeRange range = convertRange(parameters, intervals);
         if (source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()) == 0) {
             return null;
         }
-        return readRange(firstDeviceIndex, endDeviceIndex, range);
+        return readRange(firstDeviceIndex, endDeviceIndex, selectedDevices, range);
     }
 
     /**
@@ -40,7 +51,7 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
      */
     StoredReadings limitLookBack() {
         try {
-            listInputRanges(parameters).forEach(range -> readRange(0, 0, range));
+            listInputRanges(parameters).forEach(range -> readRange(0, 0, /* selectedDevices= */ null, range));
             return this;
         } catch (ReadingsExpiredException e) {
             if (parameters.lookBackDays() == 0) {
@@ -51,9 +62,15 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
         }
     }
 
-    private ReadingBlock readRange(int firstDeviceIndex, int endDeviceIndex, TimeRange range) {
+    private ReadingBlock readRange(
+            int firstDeviceIndex, int endDeviceIndex, @Nullable RoaringBitmap selectedDevices, TimeRange range) {
         return source.readBlock(new ReadingQuery(
-                readingsIndex, firstDeviceIndex, endDeviceIndex, range.getStartMillis(), range.getEndMillis()));
+                readingsIndex,
+                firstDeviceIndex,
+                endDeviceIndex,
+                range.getStartMillis(),
+                range.getEndMillis(),
+                selectedDevices));
     }
 
     private static TimeRange convertRange(VerificationParameters parameters, IntervalRange intervals) {

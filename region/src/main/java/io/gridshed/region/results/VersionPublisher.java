@@ -6,19 +6,19 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.api.config.RegionConfig;
 import io.gridshed.api.node.NodeRuntime;
-import io.gridshed.api.node.ThreadPriorities;
 import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.api.results.proto.MethodUse;
+import io.gridshed.api.results.proto.VersionRequest;
 import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.results.EventParticipants;
-import io.gridshed.core.results.EventWindow;
-import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.results.ResultSummary;
 import io.gridshed.core.results.proto.AddPart;
+import io.gridshed.core.results.proto.AddParts;
 import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
@@ -32,14 +32,13 @@ import io.grpc.Status;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +48,14 @@ final class VersionPublisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VersionPublisher.class);
 
     /** Limits how long readings wait in the log behind result rows. */
-    private static final int CONCURRENT_PART_COUNT = 32;
+    private static final int CONCURRENT_ENTRY_COUNT = 32;
+
+    /** An entry takes no further part once it has this much content. */
+    private static final int FULL_ENTRY_BYTES = 32 << 10;
 
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
-    private static final int WORKER_NICE_INCREMENT = 15;
 
-    private final NodeRuntime runtime;
+    private final VersionCalculator calculator;
     private final RegionConfig region;
     private final ResultSettings settings;
     private final PrivateKey signingKey;
@@ -63,9 +64,6 @@ final class VersionPublisher implements AutoCloseable {
     private final ReplicatedLog log;
     private final ResultStore store;
     private final ReentrantLock attemptLock = new ReentrantLock(true);
-
-    private final ForkJoinPool workers =
-            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), BackgroundWorker::new, null, false);
 
     VersionPublisher(
             NodeRuntime runtime,
@@ -76,7 +74,7 @@ final class VersionPublisher implements AutoCloseable {
             ReadingSource source,
             ReplicatedLog log,
             ResultStore store) {
-        this.runtime = runtime;
+        calculator = new VersionCalculator(runtime, region, settings, control, source.getIntervalSeconds());
         this.region = region;
         this.settings = settings;
         this.signingKey = signingKey;
@@ -103,10 +101,43 @@ final class VersionPublisher implements AutoCloseable {
      * Returns a version that includes everything committed before the call. That is the newest existing version if its
      * rows, parameters and stage would be the same.
      *
-     * @param method null for that of the preceding version, or the configured one
      * @throws io.grpc.StatusRuntimeException if the event is unknown or running, or another node has to publish
      */
-    PublishedManifest<RegionalManifest> publishVersion(String eventId, @Nullable BaselineMethod method, String reason) {
+    PublishedManifest<RegionalManifest> publishVersion(VersionRequest request) {
+        return runExclusively(request.getEventId(), () -> runAttempt(request));
+    }
+
+    /** Publishes a version with the settlement's method. */
+    void publishVersion(String eventId, String reason) {
+        publishVersion(VersionRequest.newBuilder()
+                .setEventId(eventId)
+                .setReason(reason)
+                .build());
+    }
+
+    /** Computes the figures that a version with {@code method} would have, and commits nothing. */
+    RegionalView computeView(String eventId, BaselineMethod method) {
+        return runExclusively(eventId, () -> {
+            VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
+            PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
+            long readingsIndex = log.readBarrier().join();
+            StoredReadings readings = new StoredReadings(
+                            source, readingsIndex, calculator.createParameters(cut, method, previous))
+                    .limitLookBack();
+            ResultSummary summary =
+                    calculator.computeVersion(cut, readings, previous).summary();
+            return new RegionalView(
+                    region.name(),
+                    new RegionalManifest.Cut(cut.controlIndex(), readingsIndex),
+                    readings.parameters(),
+                    summary.computeTotals(),
+                    Objects.requireNonNull(summary.summarizeIntervals()),
+                    cut.findLostPeriod());
+        });
+    }
+
+    /** Runs {@code computation} after the waiting ones, on current state, if the event's inputs are intact. */
+    private <T> T runExclusively(String eventId, Supplier<T> computation) {
         if (!canPublish() || attemptLock.getQueueLength() >= MAX_WAITING_REQUEST_COUNT) {
             throw Status.UNAVAILABLE
                     .withDescription("This node does not lead the readings log, or has too many result requests")
@@ -133,7 +164,7 @@ final class VersionPublisher implements AutoCloseable {
                                         .formatted(eventId, region.name()))
                         .asRuntimeException();
             }
-            return runAttempt(eventId, method, reason);
+            return computation.get();
         } finally {
             attemptLock.unlock();
         }
@@ -161,24 +192,16 @@ final class VersionPublisher implements AutoCloseable {
 
     @Override
     public void close() {
-        workers.shutdownNow();
+        calculator.close();
     }
 
-    private PublishedManifest<RegionalManifest> runAttempt(
-            String eventId, @Nullable BaselineMethod method, String reason) {
-        long controlIndex = control.getState().getAppliedIndex();
-        List<RegionEvent> events = control.getState().getEvents().stream()
-                .flatMap(event -> event.findAsOf(controlIndex).stream())
-                .toList();
-        RegionEvent event = findEndedEvent(events, eventId);
-        List<RegionEvent> otherEvents = events.stream()
-                .filter(other -> !other.getEventId().equals(eventId)
-                        && !other.selectedDevices().isEmpty())
-                .toList();
+    private PublishedManifest<RegionalManifest> runAttempt(VersionRequest request) {
+        String eventId = request.getEventId();
+        VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
         PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
         RegionalManifest previousManifest = previous == null ? null : previous.getManifest();
-        LostResults lost = LostResults.findLostResults(control.getState(), this::hasLostVersions);
-        VerificationParameters requested = createParameters(event, otherEvents, lost, method, previousManifest);
+        VerificationParameters requested =
+                calculator.createParameters(cut, selectMethod(request, previousManifest), previous);
         // Decided before the cut, so that a final version holds every reading that arrived in time.
         ResultStage stage = determineStage(requested, previousManifest);
 
@@ -189,14 +212,7 @@ final class VersionPublisher implements AutoCloseable {
                 .join();
         StoredReadings readings = new StoredReadings(source, attemptId, requested).limitLookBack();
         VerificationParameters parameters = readings.parameters();
-        var participants = new EventParticipants(
-                event,
-                otherEvents,
-                control.getState().getRegistry(),
-                parameters,
-                lost.listCreditedIntervals(parameters));
-        ComputedVersion content =
-                runtime.runComputation(() -> ComputedVersion.computeVersion(participants, readings, previous, workers));
+        ComputedVersion content = calculator.computeVersion(cut, readings, previous);
         String rowsRoot = content.computeRowsRoot();
         if (previous != null
                 && stage != ResultStage.FINAL
@@ -209,20 +225,40 @@ final class VersionPublisher implements AutoCloseable {
                 Manifest.FORMAT_VERSION,
                 eventId,
                 region.name(),
-                Math.max(lost.getMinVersion(eventId), previousManifest == null ? 1 : previousManifest.version() + 1),
+                Math.max(
+                        cut.lost().getMinVersion(eventId),
+                        previousManifest == null ? 1 : previousManifest.version() + 1),
                 previous == null ? "" : previous.published().hash(),
                 stage,
-                describeReason(reason, previousManifest),
+                describeReason(request.getReason(), previousManifest),
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
-                new RegionalManifest.Cut(controlIndex, attemptId),
+                new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
                 content.pages().size(),
                 rowsRoot,
                 content.summary().computeTotals(),
                 content.summary().summarizeStrata(content.controlSums()),
                 content.summary().summarizeIntervals(),
-                lost.findLostPeriod(event));
+                cut.findLostPeriod());
         return commitVersion(manifest, content.listParts(attemptId));
+    }
+
+    private BaselineMethod selectMethod(VersionRequest request, @Nullable RegionalManifest previous) {
+        BaselineMethod settled =
+                previous == null ? settings.method() : previous.parameters().method();
+        BaselineMethod requested =
+                request.getMethod().isEmpty() ? settled : BaselineMethod.parseName(request.getMethod());
+        if (requested == settled || request.getMethodUse() == MethodUse.METHOD_USE_CHANGE) {
+            return requested;
+        }
+        if (request.getMethodUse() == MethodUse.METHOD_USE_INITIAL) {
+            return previous == null ? requested : settled;
+        }
+        throw Status.FAILED_PRECONDITION
+                .withDescription(("event_id=%s is settled with method=%s. 'gridshed results view' shows it under"
+                                + " method=%s and changes nothing; 'gridshed results change-method' changes the settlement")
+                        .formatted(request.getEventId(), settled, requested))
+                .asRuntimeException();
     }
 
     private static String describeReason(String reason, @Nullable RegionalManifest previous) {
@@ -235,67 +271,6 @@ final class VersionPublisher implements AutoCloseable {
                                 VerificationParameters.METHOD_VERSION);
     }
 
-    private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {
-        RegionEvent event = events.stream()
-                .filter(candidate -> candidate.getEventId().equals(eventId))
-                .findFirst()
-                .orElseThrow(() -> Status.NOT_FOUND
-                        .withDescription("region=%s has no event_id=%s".formatted(region.name(), eventId))
-                        .asRuntimeException());
-        if (event.isRunning()) {
-            throw Status.FAILED_PRECONDITION
-                    .withDescription("event_id=%s has no result yet: it runs in region=%s until %s"
-                            .formatted(
-                                    eventId,
-                                    region.name(),
-                                    Instant.ofEpochMilli(event.getSpec().getEndMillis())))
-                    .asRuntimeException();
-        }
-        return event;
-    }
-
-    private VerificationParameters createParameters(
-            RegionEvent event,
-            List<RegionEvent> otherEvents,
-            LostResults lost,
-            @Nullable BaselineMethod method,
-            @Nullable RegionalManifest previous) {
-        int intervalSeconds = source.getIntervalSeconds();
-        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
-        Instant windowStart = Instant.ofEpochMilli(window.startMillis());
-        LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
-        List<LocalDate> eventDays = Stream.concat(
-                        otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
-                        lost.streamWindows())
-                .flatMap(other -> other.listDates(region.timeZone()).stream())
-                .filter(date -> isInLookBack(date, eventDate) && !date.equals(eventDate))
-                .toList();
-        BaselineMethod defaultMethod =
-                previous == null ? settings.method() : previous.parameters().method();
-        return new VerificationParameters(
-                method == null ? defaultMethod : method,
-                windowStart,
-                Instant.ofEpochMilli(window.endMillis()),
-                intervalSeconds,
-                region.timeZone(),
-                region.holidays().stream()
-                        .filter(date -> isInLookBack(date, eventDate))
-                        .toList(),
-                eventDays,
-                previous == null
-                        ? VerificationParameters.MAX_LOOK_BACK_DAYS
-                        : previous.parameters().lookBackDays(),
-                settings.minimumControlCount(),
-                VerificationParameters.METHOD_VERSION,
-                EventParticipants.describeEvent(event, intervalSeconds, control.getRegionTimeMillis()));
-    }
-
-    /** Other dates stay out of the parameters, so that they cause no new version. */
-    private static boolean isInLookBack(LocalDate date, LocalDate eventDate) {
-        return !date.isAfter(eventDate)
-                && !date.isBefore(eventDate.minusDays(VerificationParameters.MAX_LOOK_BACK_DAYS));
-    }
-
     private ResultStage determineStage(VerificationParameters parameters, @Nullable RegionalManifest previous) {
         if (previous != null && previous.stage() != ResultStage.PROVISIONAL) {
             return ResultStage.RESTATEMENT;
@@ -306,9 +281,9 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     private PublishedManifest<RegionalManifest> commitVersion(RegionalManifest manifest, List<AddPart> parts) {
-        for (List<AddPart> batch : Lists.partition(parts, CONCURRENT_PART_COUNT)) {
+        for (List<AddParts.Builder> batch : Lists.partition(groupParts(parts), CONCURRENT_ENTRY_COUNT)) {
             batch.stream()
-                    .map(part -> appendEntry(RegionResultEntry.newBuilder().setAddPart(part)))
+                    .map(group -> appendEntry(RegionResultEntry.newBuilder().setAddParts(group)))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
@@ -331,6 +306,20 @@ final class VersionPublisher implements AutoCloseable {
         return published;
     }
 
+    private static List<AddParts.Builder> groupParts(List<AddPart> parts) {
+        List<AddParts.Builder> groups = new ArrayList<>();
+        int groupBytes = FULL_ENTRY_BYTES;
+        for (AddPart part : parts) {
+            if (groupBytes >= FULL_ENTRY_BYTES) {
+                groups.add(AddParts.newBuilder());
+                groupBytes = 0;
+            }
+            groups.getLast().addParts(part);
+            groupBytes += part.getSerializedSize();
+        }
+        return groups;
+    }
+
     /** Returns a future of the entry's index, which fails if the store rejects the entry. */
     private CompletableFuture<Long> appendEntry(RegionResultEntry.Builder entry) {
         return log.appendEntry(entry.build().toByteArray()).thenApply(VersionPublisher::getAcceptedIndex);
@@ -344,17 +333,5 @@ final class VersionPublisher implements AutoCloseable {
             throw Status.UNAVAILABLE.withDescription(rejection).asRuntimeException();
         }
         return applied.index();
-    }
-
-    /** Uses only the CPU time that commands and uploads leave. */
-    private static final class BackgroundWorker extends ForkJoinWorkerThread {
-        BackgroundWorker(ForkJoinPool pool) {
-            super(pool);
-        }
-
-        @Override
-        protected void onStart() {
-            ThreadPriorities.lowerCurrentThread(WORKER_NICE_INCREMENT);
-        }
     }
 }

@@ -17,12 +17,14 @@ import io.gridshed.core.results.RowChange;
 import io.gridshed.core.results.RowChange.VersionPage;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.core.verification.Verifier.Explanation;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
 record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry registry) {
@@ -90,11 +92,10 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
     /** Recomputes published rows at their cut, and fails rather than return evidence that does not match them. */
     private List<Explanation> explainRows(PublishedVersion version, List<ResultRow> rows, List<ControlSums> sums) {
         RegionalManifest manifest = version.getManifest();
+        List<Participant> devices = rows.stream().map(ResultRow::participant).toList();
+        var readings = new StoredReadings(source, manifest.cut().readingsIndex(), manifest.parameters());
         List<Explanation> explanations = new Verifier(manifest.parameters())
-                .explainRows(
-                        rows.stream().map(ResultRow::participant).toList(),
-                        new StoredReadings(source, manifest.cut().readingsIndex(), manifest.parameters()),
-                        sums);
+                .explainRows(devices, new PageLoader(readings, devices, new Semaphore(0)), sums);
         for (int index = 0; index < rows.size(); index++) {
             checkState(
                     explanations.get(index).row().equals(rows.get(index)),

@@ -2,6 +2,7 @@ package io.gridshed.region.results;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.api.task.TaskRunner;
+import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventWindow;
@@ -9,8 +10,11 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.region.control.ControlPlane;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -22,8 +26,18 @@ final class VersionScheduler {
 
     private static final long RETRY_DELAY_MILLIS = 30_000;
 
+    /** Ten days of inputs of this many devices fit the cache of {@link ReadingSource#runBatch}. */
+    private static final int MAX_BATCH_DEVICE_COUNT = 60_000;
+
     /** The last search for late data, which covered the readings log up to {@code readingsIndex}. */
     private record Check(long timeMillis, long readingsIndex) {}
+
+    /** @param check null unless the version is for late data */
+    private record DueVersion(String reason, @Nullable Check check) {
+        DueVersion(String reason) {
+            this(reason, null);
+        }
+    }
 
     private final ResultSettings settings;
     private final ControlPlane control;
@@ -51,40 +65,69 @@ final class VersionScheduler {
 
     void publishDueVersions() {
         tasks.runGuarded(TASK_NAME, publisher::releaseExpiredEvidence);
+        List<RegionEvent> batch = new ArrayList<>();
+        var batchDevices = new RoaringBitmap();
         for (RegionEvent event : control.getState().getEvents()) {
-            if (event.isRunning()
-                    || store.isClosed(event.getEventId())
-                    || !publisher.canPublish()
-                    || publisher.hasLostVersions(event.getEventId())) {
-                continue;
+            if (findDueVersion(event) != null) {
+                RoaringBitmap devices = RoaringBitmap.or(
+                        event.selectedDevices(),
+                        Strata.fromDesign(event.design()).getCandidates());
+                if (batchDevices.getCardinality() + devices.getCardinality() > MAX_BATCH_DEVICE_COUNT) {
+                    publishBatch(batch, batchDevices);
+                    batch = new ArrayList<>();
+                    batchDevices = new RoaringBitmap();
+                }
+                batch.add(event);
+                batchDevices.or(devices);
             }
-            long nowMillis = control.getRegionTimeMillis();
-            if (nowMillis < retryMillis.getOrDefault(event.getEventId(), 0L)) {
-                continue;
-            }
-            if (!tasks.runGuarded(TASK_NAME, () -> publishIfDue(event, nowMillis))) {
-                retryMillis.put(event.getEventId(), nowMillis + RETRY_DELAY_MILLIS);
-            }
+        }
+        publishBatch(batch, batchDevices);
+    }
+
+    private void publishBatch(List<RegionEvent> events, RoaringBitmap devices) {
+        if (events.size() > 1) {
+            source.runBatch(devices, () -> events.forEach(this::publishIfDue));
+        } else {
+            events.forEach(this::publishIfDue);
         }
     }
 
-    private void publishIfDue(RegionEvent event, long nowMillis) {
+    /** A request may have published the version since the batch was formed. */
+    private void publishIfDue(RegionEvent event) {
+        DueVersion due = findDueVersion(event);
+        if (due == null) {
+            return;
+        }
+        if (!tasks.runGuarded(TASK_NAME, () -> publisher.publishVersion(event.getEventId(), due.reason))) {
+            retryMillis.put(event.getEventId(), control.getRegionTimeMillis() + RETRY_DELAY_MILLIS);
+        } else if (due.check != null) {
+            lastChecks.put(event.getEventId(), due.check);
+        }
+    }
+
+    private @Nullable DueVersion findDueVersion(RegionEvent event) {
         String eventId = event.getEventId();
+        long nowMillis = control.getRegionTimeMillis();
+        if (event.isRunning()
+                || store.isClosed(eventId)
+                || !publisher.canPublish()
+                || publisher.hasLostVersions(eventId)
+                || nowMillis < retryMillis.getOrDefault(eventId, 0L)) {
+            return null;
+        }
         long elapsedMillis = nowMillis
                 - EventWindow.computeWindow(event, source.getIntervalSeconds()).endMillis();
         PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
         if (newest == null) {
-            if (elapsedMillis >= settings.provisionalDelayS() * 1000L) {
-                publisher.publishVersion(eventId, null, "The event has ended");
-            }
-        } else if (newest.getManifest().stage() == ResultStage.PROVISIONAL
-                && elapsedMillis >= settings.finalDelayS() * 1000L) {
-            publisher.publishVersion(eventId, null, "The period for buffered readings has ended");
-        } else if (sharesIntervalsWithNewerMethod(event, newest.getManifest())) {
-            publisher.publishVersion(eventId, null, "An event that shares devices with this one has a newer result");
-        } else {
-            publishLateData(newest.getManifest(), nowMillis);
+            return elapsedMillis >= settings.provisionalDelayS() * 1000L ? new DueVersion("The event has ended") : null;
         }
+        if (newest.getManifest().stage() == ResultStage.PROVISIONAL
+                && elapsedMillis >= settings.finalDelayS() * 1000L) {
+            return new DueVersion("The period for buffered readings has ended");
+        }
+        return sharesIntervalsWithNewerMethod(event, newest.getManifest())
+                ? new DueVersion("An event that shares devices with this one has a newer result")
+                : checkLateData(newest.getManifest(), nowMillis);
     }
 
     /** Method versions divide shared intervals differently, so a mix of them could credit one interval to two events. */
@@ -102,7 +145,7 @@ final class VersionScheduler {
         });
     }
 
-    private void publishLateData(RegionalManifest newest, long nowMillis) {
+    private @Nullable DueVersion checkLateData(RegionalManifest newest, long nowMillis) {
         Check lastCheck = lastChecks.getOrDefault(newest.eventId(), new Check(0, 0));
         long lastMillis = Math.max(lastCheck.timeMillis, newest.publishedAt().toEpochMilli());
         // A version that was requested early lacks readings, and must not postpone the regular first one by an hour.
@@ -112,15 +155,16 @@ final class VersionScheduler {
                 .toEpochMilli();
         boolean isProvisionalDue = lastMillis < provisionalMillis && nowMillis >= provisionalMillis;
         if (!isProvisionalDue && nowMillis - lastMillis < settings.restatementIntervalS() * 1000L) {
-            return;
+            return null;
         }
         long changeIndex = StoredReadings.listInputRanges(newest.parameters()).stream()
                 .mapToLong(range -> source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()))
                 .max()
                 .orElse(0);
         if (changeIndex > Math.max(lastCheck.readingsIndex, newest.cut().readingsIndex())) {
-            publisher.publishVersion(newest.eventId(), null, "Late or corrected readings have arrived");
+            return new DueVersion("Late or corrected readings have arrived", new Check(nowMillis, changeIndex));
         }
         lastChecks.put(newest.eventId(), new Check(nowMillis, changeIndex));
+        return null;
     }
 }

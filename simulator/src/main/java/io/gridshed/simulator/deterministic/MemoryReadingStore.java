@@ -48,9 +48,7 @@ final class MemoryReadingStore implements ReadingStore {
         var cursor = new ReadingCursor();
         for (LoggedBatch batch : batches) {
             ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (deviceIndex, bytes, offset, length) -> {
-                boolean isQueried = batch.logIndex() <= query.readingsIndex()
-                        && deviceIndex >= query.firstDeviceIndex()
-                        && deviceIndex < query.endDeviceIndex();
+                boolean isQueried = batch.logIndex() <= query.readingsIndex() && query.containsDevice(deviceIndex);
                 cursor.openChunk(bytes, offset, length);
                 while (isQueried && cursor.advanceReading()) {
                     long startMillis = cursor.getIntervalStartMillis();

@@ -2,6 +2,9 @@ package io.gridshed.region.readings.store;
 
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
 
 /**
@@ -101,6 +104,10 @@ final class BlockCodec {
 
     /** Decodes blocks, whose runs are sorted by device and whose checksum has been verified. Reusable. */
     static final class Decoder {
+        private static final VarHandle LITTLE_ENDIAN_LONGS =
+                MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+        private static final long LOWEST_BITS = 0x0101_0101_0101_0101L;
+
         private final ByteReader input = new ByteReader();
         private final ReadingRun run = new ReadingRun();
         private int energyWattHours;
@@ -117,18 +124,26 @@ final class BlockCodec {
             run.curtailedSeconds = 0;
             run.appliedEpoch = 0;
             run.appliedIndex = 0;
-            decodeRun();
+            decodeRun(0);
+        }
+
+        /** Discards the remaining runs of devices below {@code firstDeviceIndex}. */
+        void skipUntil(int firstDeviceIndex) {
+            while (hasRun && run.deviceIndex < firstDeviceIndex) {
+                decodeRun(firstDeviceIndex);
+            }
         }
 
         /** Passes the remaining runs of devices below {@code endDeviceIndex} to {@code consumer}. */
         void decodeUntil(int endDeviceIndex, Consumer<ReadingRun> consumer) {
             while (hasRun && run.deviceIndex < endDeviceIndex) {
                 consumer.accept(run);
-                decodeRun();
+                decodeRun(0);
             }
         }
 
-        private void decodeRun() {
+        /** The run of a device below {@code firstDeviceIndex} gets no energies. */
+        private void decodeRun(int firstDeviceIndex) {
             hasRun = input.getRemaining() > 0;
             if (!hasRun) {
                 return;
@@ -147,7 +162,49 @@ final class BlockCodec {
                 run.appliedEpoch = input.readVarint();
                 run.appliedIndex = input.readVarint();
             }
-            decodeEnergies(run.energyWattHours, run.readingCount);
+            int skippedCount = run.deviceIndex < firstDeviceIndex ? skipEnergies(run.readingCount) : 0;
+            decodeEnergies(run.energyWattHours, run.readingCount - skippedCount);
+        }
+
+        /**
+         * Adds up to {@code count} differences without storing them, eight bytes at a time, and returns their number. It stops at
+         * a varint of more than two bytes.
+         */
+        private int skipEnergies(int count) {
+            byte[] bytes = input.getArray();
+            int position = input.getPosition();
+            int remainingCount = count;
+            while (remainingCount >= Long.BYTES) {
+                long word = (long) LITTLE_ENDIAN_LONGS.get(bytes, position);
+                if ((word & (word << Byte.SIZE) & (LOWEST_BITS << 7)) != 0) {
+                    break;
+                }
+                // A varint that continues past the word is left to the next one.
+                int cutCount = (int) (word >>> 63);
+                word &= -1L >>> (cutCount * Byte.SIZE);
+                long continued = (word >>> 7) & LOWEST_BITS;
+                long second = continued << Byte.SIZE;
+                long negativeFirst = word & LOWEST_BITS & ~second;
+                long negativeSecond = (negativeFirst & continued) << Byte.SIZE;
+                // A negative difference is the complement of its magnitude: that of each byte's bits, less their range.
+                long lowParts = ((word >>> 1) & ((LOWEST_BITS & ~second) * 0x3F)) ^ (negativeFirst * 0x3F);
+                long highParts = (word & (second * 0x7F)) ^ (negativeSecond * 0x7F);
+                energyWattHours += sumBytes(lowParts)
+                        + 64
+                                * (sumBytes(highParts)
+                                        - Long.bitCount(negativeFirst)
+                                        - 127 * Long.bitCount(negativeSecond));
+                position += Long.BYTES - cutCount;
+                remainingCount -= Long.BYTES - cutCount - Long.bitCount(continued);
+            }
+            input.skipBytes(position - input.getPosition());
+            return count - remainingCount;
+        }
+
+        /** Returns the sum of eight bytes that are each below 128. */
+        private static int sumBytes(long word) {
+            long pairs = (word + (word >>> Byte.SIZE)) & 0x00FF_00FF_00FF_00FFL;
+            return (int) ((pairs * 0x0001_0001_0001_0001L) >>> 48);
         }
 
         private void decodeEnergies(int[] values, int count) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The newest log entries, undecoded, with a linked list of chunks per device. The entries are off the heap, where they
@@ -86,11 +87,13 @@ final class Memtable implements AutoCloseable {
     }
 
     /**
-     * Passes the runs of a range of devices to {@code consumer}, by device and then in log order. It may leave out those
+     * Passes the runs of some devices to {@code consumer}, by device and then in log order. It may leave out those
      * that are outside the range of intervals.
+     *
+     * @param findNextDevice returns the first device to scan at or after its argument
      */
     void scanRuns(
-            int firstDeviceIndex,
+            IntUnaryOperator findNextDevice,
             int endDeviceIndex,
             long firstInterval,
             long endInterval,
@@ -101,7 +104,9 @@ final class Memtable implements AutoCloseable {
         var positions = new IntArrayList();
         lock.readLock().lock();
         try {
-            for (int device = firstDeviceIndex; device < Math.min(endDeviceIndex, newestLinks.length); device++) {
+            for (int device = findNextDevice.applyAsInt(0);
+                    device < Math.min(endDeviceIndex, newestLinks.length);
+                    device = findNextDevice.applyAsInt(device + 1)) {
                 run.deviceIndex = device;
                 for (int link = newestLinks[device]; link != 0; link = chunks.getInt(link - 1)) {
                     positions.push(link - 1);
@@ -126,7 +131,7 @@ final class Memtable implements AutoCloseable {
         try (ZstdCompressCtx compressor = SegmentWriter.createCompressor();
                 Closer closer = Closer.create()) {
             var router = new PartitionRouter(directory, compressor, closer);
-            scanRuns(0, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
+            scanRuns(IntUnaryOperator.identity(), Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, router);
             List<Segment> segments = new ArrayList<>();
             for (SegmentWriter writer : router.writers.values()) {
                 segments.add(writer.finishSegment());

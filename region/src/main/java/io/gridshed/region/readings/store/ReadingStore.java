@@ -5,6 +5,7 @@ import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The storage engine behind the readings state machine. It needs no durability of its own: it starts empty, and the
@@ -17,6 +18,11 @@ public interface ReadingStore extends AutoCloseable {
 
     /** Adds the readings that match the query of {@code block} to it, in log order for each device and interval. */
     void fillBlock(ReadingBlock block);
+
+    /** See {@link io.gridshed.core.readings.ReadingSource#runBatch}. */
+    default void runBatch(RoaringBitmap devices, Runnable reads) {
+        reads.run();
+    }
 
     /** Deletes the readings of {@code partitions}, possibly later. */
     void deletePartitions(Set<Long> partitions);

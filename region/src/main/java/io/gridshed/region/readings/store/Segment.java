@@ -3,6 +3,7 @@ package io.gridshed.region.readings.store;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.gridshed.core.readings.ReadingQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -91,14 +93,19 @@ final class Segment implements AutoCloseable {
         return blockCount;
     }
 
-    /** Passes the runs of a device range to {@code consumer}, with some of the devices just below it. */
-    void scanRuns(
-            int firstDeviceIndex, int endDeviceIndex, ZstdDecompressCtx decompressor, Consumer<ReadingRun> consumer) {
+    /** Passes the runs of the queried devices to {@code consumer}, and opens only their blocks. */
+    static void scanRuns(ReadingQuery query, IntFunction<byte[]> loadBlock, Consumer<ReadingRun> consumer) {
         var decoder = new BlockCodec.Decoder();
-        int endBlock = Math.min(blockCount, Math.ceilDiv(endDeviceIndex, DEVICES_PER_BLOCK));
-        for (int block = firstDeviceIndex / DEVICES_PER_BLOCK; block < endBlock; block++) {
-            decoder.openBlock(readBlock(block, decompressor));
-            decoder.decodeUntil(endDeviceIndex, consumer);
+        int openBlock = -1;
+        for (int device = query.findNextDevice(0);
+                device < query.endDeviceIndex();
+                device = query.findNextDevice(device + 1)) {
+            if (device / DEVICES_PER_BLOCK != openBlock) {
+                openBlock = device / DEVICES_PER_BLOCK;
+                decoder.openBlock(loadBlock.apply(openBlock));
+            }
+            decoder.skipUntil(device);
+            decoder.decodeUntil(device + 1, consumer);
         }
     }
 

@@ -33,6 +33,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A log-structured {@link ReadingStore}. Entries collect in a memtable, a flush thread sorts each full memtable into
@@ -63,6 +64,8 @@ public final class SegmentStore implements ReadingStore {
     private Memtable activeMemtable;
     private int checkpointCount;
     private volatile View view;
+
+    private volatile BlockExtracts batchExtracts = BlockExtracts.NONE;
     private volatile Set<Long> activePartitions = Set.of();
     private volatile boolean isClosed;
     private volatile @Nullable Throwable failure;
@@ -113,6 +116,8 @@ public final class SegmentStore implements ReadingStore {
         ReadingQuery query = block.getQuery();
         long firstInterval = grid.getInterval(query.startMillis());
         long endInterval = firstInterval + block.getIntervalCount();
+        BlockExtracts extracts = batchExtracts;
+        boolean isInBatch = extracts.coversQuery(query);
         Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         viewLock.readLock().lock();
         try (var decompressor = new ZstdDecompressCtx()) {
@@ -121,16 +126,30 @@ public final class SegmentStore implements ReadingStore {
             for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
-                        segment.scanRuns(query.firstDeviceIndex(), query.endDeviceIndex(), decompressor, consumer);
+                        Segment.scanRuns(
+                                query,
+                                index -> isInBatch
+                                        ? extracts.readBlock(segment, index, decompressor)
+                                        : segment.readBlock(index, decompressor),
+                                consumer);
                     }
                 }
             }
             for (Memtable memtable : current.memtables()) {
-                memtable.scanRuns(
-                        query.firstDeviceIndex(), query.endDeviceIndex(), firstInterval, endInterval, consumer);
+                memtable.scanRuns(query::findNextDevice, query.endDeviceIndex(), firstInterval, endInterval, consumer);
             }
         } finally {
             viewLock.readLock().unlock();
+        }
+    }
+
+    @Override
+    public void runBatch(RoaringBitmap devices, Runnable reads) {
+        batchExtracts = new BlockExtracts(devices);
+        try {
+            reads.run();
+        } finally {
+            batchExtracts = BlockExtracts.NONE;
         }
     }
 
@@ -217,9 +236,7 @@ public final class SegmentStore implements ReadingStore {
     private static void addToBlock(ReadingBlock block, long firstInterval, ReadingRun run) {
         long startInterval = Math.max(firstInterval, run.firstInterval);
         long endInterval = Math.min(firstInterval + block.getIntervalCount(), run.firstInterval + run.readingCount);
-        if (startInterval >= endInterval
-                || run.logIndex > block.getQuery().readingsIndex()
-                || run.deviceIndex < block.getQuery().firstDeviceIndex()) {
+        if (startInterval >= endInterval || run.logIndex > block.getQuery().readingsIndex()) {
             return;
         }
         int blockOffset = (int) (startInterval - firstInterval);

@@ -29,10 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class SegmentStoreTest {
     /** Both sides of block boundaries, and a gap of empty blocks. */
@@ -195,25 +197,43 @@ class SegmentStoreTest {
     private static ReadingQuery createRandomQuery(long cut, Random random) {
         int firstDevice = DEVICES[random.nextInt(DEVICES.length)];
         int firstInterval = random.nextInt(INTERVAL_COUNT);
+        int endDevice = firstDevice + random.nextInt(random.nextBoolean() ? 3 : 300);
+        RoaringBitmap selected = RoaringBitmap.bitmapOf(IntStream.range(firstDevice, endDevice)
+                .filter(_ -> random.nextBoolean())
+                .toArray());
         return new ReadingQuery(
                 cut,
                 firstDevice,
-                firstDevice + random.nextInt(random.nextBoolean() ? 3 : 300),
+                endDevice,
                 toMillis(firstInterval),
-                toMillis(firstInterval + random.nextInt(100)));
+                toMillis(firstInterval + random.nextInt(100)),
+                random.nextBoolean() ? selected : null);
     }
 
     private static ReadingQuery createFullQuery(long cut) {
         return new ReadingQuery(cut, 0, 2000, toMillis(0), toMillis(INTERVAL_COUNT));
     }
 
+    /** Reads without a batch, then with one that has no extracts yet, and then from its extracts. */
     private static Map<Key, Value> readStore(SegmentStore store, ReadingQuery query) {
+        Map<Key, Value> values = readValues(store, query);
+        RoaringBitmap selected = query.selectedDevices();
+        if (selected != null) {
+            store.runBatch(
+                    RoaringBitmap.or(selected, RoaringBitmap.bitmapOf(DEVICES[0])),
+                    () -> assertThat(List.of(readValues(store, query), readValues(store, query)))
+                            .isEqualTo(List.of(values, values)));
+        }
+        return values;
+    }
+
+    private static Map<Key, Value> readValues(SegmentStore store, ReadingQuery query) {
         var block = new ReadingBlock(query, GRID.getIntervalSeconds());
         store.fillBlock(block);
         int firstInterval = (int) (GRID.getInterval(query.startMillis()) - GRID.getInterval(toMillis(0)));
         Map<Key, Value> values = new HashMap<>();
         for (int device = query.firstDeviceIndex(); device < query.endDeviceIndex(); device++) {
-            for (int offset = 0; offset < block.getIntervalCount(); offset++) {
+            for (int offset = 0; query.containsDevice(device) && offset < block.getIntervalCount(); offset++) {
                 if (block.getFlags(device, offset) != 0) {
                     values.put(
                             new Key(device, firstInterval + offset),
@@ -232,8 +252,7 @@ class SegmentStoreTest {
         for (Write write : writes) {
             long startMillis = toMillis(write.key().interval());
             if (write.logIndex() <= query.readingsIndex()
-                    && write.key().device() >= query.firstDeviceIndex()
-                    && write.key().device() < query.endDeviceIndex()
+                    && query.containsDevice(write.key().device())
                     && startMillis >= query.startMillis()
                     && startMillis < query.endMillis()) {
                 values.put(write.key(), applyWrite(values.get(write.key()), write));

@@ -1,0 +1,75 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.api.format.Mappers;
+import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.api.results.ResultResponses;
+import io.gridshed.api.results.ResultsClient;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.BaselineMethod;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "view",
+        description =
+                "Show an event under another method, such as a market's baseline. Changes nothing. Exits 3 if a region is missing.")
+final class ViewCommand extends OperatorCommand {
+    @Parameters(paramLabel = "EVENT_ID")
+    private String eventId = "";
+
+    @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
+    private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
+
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description = "A new or empty directory for intervals.csv and view.json.")
+    private @Nullable Path outputDirectory;
+
+    @Override
+    protected int runCommand(OperatorClient operatorClient) throws IOException {
+        var client = new ResultsClient(operatorClient);
+        try (OutputDirectory output = outputDirectory == null ? null : new OutputDirectory(outputDirectory)) {
+            getErr().println("Computing event " + eventId + " under " + method + "...");
+            ResultResponses.View view = client.computeView(eventId, method);
+            if (output != null) {
+                Path directory = output.getStagingDirectory();
+                Files.writeString(
+                        new ExportLayout(directory).getIntervalsFile(), IntervalTable.formatCsv(view.regions()));
+                Mappers.JSON
+                        .writerWithDefaultPrettyPrinter()
+                        .writeValue(directory.resolve("view.json").toFile(), view);
+                output.commitFiles();
+            }
+            printResult(view, out -> printComparison(out, client.listVersions(eventId), view));
+            return view.missingRegions().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+        }
+    }
+
+    static void printComparison(PrintWriter out, List<ResultVersion> versions, ResultResponses.View view) {
+        if (!versions.isEmpty()) {
+            EventManifest settlement = versions.getLast().event().manifest();
+            List<RegionalManifest> regions = versions.getLast().listRegionalManifests();
+            out.printf(
+                    "Settlement of event %s: %s, version %d (%s)%n",
+                    view.eventId(), regions.getFirst().parameters().method(), settlement.version(), settlement.stage());
+            ShowCommand.printTotals(out, settlement.totals(), settlement.missingRegions(), regions);
+            out.println();
+        }
+        out.printf(
+                "View of event %s: %s. It is not stored, and no statement uses it.%n", view.eventId(), view.method());
+        ShowCommand.printTotals(out, view.totals(), view.missingRegions(), view.regions());
+        ShowCommand.printRegions(out, view.regions());
+    }
+}

@@ -1,0 +1,188 @@
+package io.gridshed.cli.results;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
+import io.gridshed.api.cluster.ClusterLayout;
+import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.config.SecretGenerator;
+import io.gridshed.api.node.LogKind;
+import io.gridshed.api.node.NodeContext;
+import io.gridshed.api.results.RegionResultsClient;
+import io.gridshed.api.rpc.RpcServer;
+import io.gridshed.center.results.CenterResults;
+import io.gridshed.center.results.VersionLog;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.region.results.RegionResults;
+import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Times the automatic results of feeder events that end together, until the center lists them all. One process runs the
+ * result services of three voters and three center nodes, with their Raft logs and RPC; the voters share one reading store.
+ * Arguments: a working directory, the device count and the event count.
+ */
+final class FeederResultsBenchmark {
+    private static final String REGION = "north";
+
+    private record CenterLog(ReplicatedLog log) implements VersionLog {
+        @Override
+        public byte[] appendEntry(byte[] entry) {
+            return log.appendEntry(entry).join().result();
+        }
+
+        @Override
+        public void awaitBarrier() {
+            log.readBarrier().join();
+        }
+
+        @Override
+        public boolean isLeader() {
+            return log.getStatus().isLeader();
+        }
+
+        @Override
+        public int getMinVersion(String eventId) {
+            return 1;
+        }
+
+        @Override
+        public Optional<List<String>> findRegions(String eventId) {
+            return Optional.of(List.of(REGION));
+        }
+    }
+
+    private record ChainsStateMachine(ResultVersionChains chains) implements StateMachine {
+        @Override
+        public byte[] applyEntry(long index, byte[] entry) {
+            return chains.applyEntry(entry);
+        }
+
+        @Override
+        public StateMachine.Snapshot captureSnapshot() {
+            byte[] snapshot = chains.captureSnapshot();
+            return directory -> Files.write(directory.resolve("chains"), snapshot);
+        }
+
+        @Override
+        public void restoreSnapshot(Path directory) throws IOException {
+            chains.restoreSnapshot(Files.readAllBytes(directory.resolve("chains")));
+        }
+    }
+
+    private FeederResultsBenchmark() {}
+
+    public static void main(String[] arguments) throws IOException {
+        Path workingDirectory = Files.createDirectories(Path.of(arguments[0]));
+        int deviceCount = Integer.parseInt(arguments[1]);
+        int eventCount = Integer.parseInt(arguments[2]);
+        Path directory = Files.createTempDirectory(workingDirectory, "run");
+        try (Closer closer = Closer.create()) {
+            closer.register(() -> DurableFiles.deleteTree(directory));
+            FeederRegion region = closer.register(new FeederRegion(
+                    directory.resolve("store"),
+                    workingDirectory.resolve("readings-" + deviceCount),
+                    deviceCount,
+                    eventCount));
+            ClusterDirectory cluster = ClusterDirectory.locateCluster(directory);
+            ClusterConfig config = new ClusterLayout(
+                            List.of(REGION), ZoneOffset.UTC, 3, 3, 0, FeederRegion.INTERVAL_SECONDS)
+                    .createConfigOnFreePorts();
+            SecretGenerator.generateSecrets(cluster.getSecrets(), config, Instant.now());
+            cluster.writeConfig(config);
+            List<ResultVersionChains> centerChains = new ArrayList<>();
+            List<ReplicatedLog> logs = new ArrayList<>();
+            for (NodeConfig node : config.nodes()) {
+                NodeContext context = NodeContext.openContext(cluster, node.id());
+                closer.register(context::close);
+                if (node.isCenter()) {
+                    centerChains.add(new ResultVersionChains());
+                    logs.add(startCenterNode(context, centerChains.getLast(), closer));
+                } else {
+                    logs.add(startVoter(context, region, closer));
+                }
+            }
+            logs.forEach(log -> log.awaitReady().join());
+            region.advanceToProvisionalVersions();
+            measurePublication(centerChains.getFirst(), eventCount);
+        }
+    }
+
+    private static void measurePublication(ResultVersionChains chains, int eventCount) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Duration startCpu = getCpuTime();
+        await().forever().pollInterval(Duration.ofSeconds(1)).until(() -> {
+            int listedCount = chains.listNewestVersions("").size();
+            System.out.printf(
+                    "%d s, %d s of CPU: the center lists %d of %d results%n",
+                    stopwatch.elapsed().toSeconds(),
+                    getCpuTime().minus(startCpu).toSeconds(),
+                    listedCount,
+                    eventCount);
+            return listedCount == eventCount;
+        });
+        ResultTotals totals = ResultTotals.sumTotals(chains.listNewestVersions("").stream()
+                .map(entry -> RegionResultsClient.parseManifest(entry.getRegionalManifests(0))
+                        .manifest()
+                        .totals())
+                .toList());
+        long trueShedWh =
+                totals.treatedCount() * FeederRegion.WINDOW_INTERVAL_COUNT * FeederRegion.SHED_WATT_HOURS_PER_INTERVAL;
+        checkState(
+                Math.abs(totals.shedWh() - trueShedWh) < 4 * totals.standardErrorWh(),
+                "true_shed_wh=%s totals=%s",
+                trueShedWh,
+                totals);
+        System.out.printf("shed_wh=%d true_shed_wh=%d%n", totals.shedWh(), trueShedWh);
+    }
+
+    private static Duration getCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    private static ReplicatedLog startCenterNode(NodeContext context, ResultVersionChains chains, Closer closer)
+            throws IOException {
+        ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains), closer);
+        closer.register(CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _) -> {})::close);
+        return log;
+    }
+
+    private static ReplicatedLog startVoter(NodeContext context, FeederRegion region, Closer closer)
+            throws IOException {
+        ResultStore store = ResultStore.openStore(context);
+        ReplicatedLog log = startLog(context, LogKind.READINGS, store, closer);
+        RegionResults results = RegionResults.startResults(context, region, region, log, store);
+        closer.register(results::close);
+        closer.register(RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
+        return log;
+    }
+
+    /** Starts a log whose indexes follow those of the stored readings. */
+    private static ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine, Closer closer)
+            throws IOException {
+        LogOptions options =
+                kind.getOptions(context.config(), context.node(), context.secrets(), context.dataDirectory());
+        RaftLog.restoreGroup(options, 1, FeederRegion.READINGS_INDEX, stateMachine.captureSnapshot());
+        ReplicatedLog log = RaftLog.startLog(options, stateMachine);
+        closer.register(log::close);
+        return log;
+    }
+}

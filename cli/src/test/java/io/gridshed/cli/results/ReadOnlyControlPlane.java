@@ -1,0 +1,40 @@
+package io.gridshed.cli.results;
+
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import io.gridshed.region.control.ControlPlane;
+import java.util.concurrent.CompletableFuture;
+
+/** The control plane of a leader with a valid clock, for a verifier, which only reads it. */
+interface ReadOnlyControlPlane extends ControlPlane {
+    @Override
+    default boolean isClockValid() {
+        return true;
+    }
+
+    @Override
+    default boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    default CompletableFuture<Void> startReadBarrier() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    default CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+        throw new UnsupportedOperationException("The verifier appends no rounds");
+    }
+
+    @Override
+    default CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
+        throw new UnsupportedOperationException("The verifier appends no waivers");
+    }
+
+    @Override
+    default void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
+        throw new UnsupportedOperationException("The verifier reports no opt-outs");
+    }
+}

@@ -1,0 +1,45 @@
+package io.gridshed.region.results;
+
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.Verifier;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Loads the readings of one page's participants and, if they are few, of no other device: a feeder's devices are scattered
+ * over all pages. It keeps them for the second pass while the version's budget lasts. Not thread-safe.
+ */
+final class PageLoader implements ReadingLoader {
+    private final StoredReadings readings;
+    private final RoaringBitmap devices = new RoaringBitmap();
+    private final Semaphore cacheBudget;
+    private final Map<IntervalRange, ReadingBlock> cachedBlocks = new HashMap<>();
+
+    /** @param cacheBudget has a permit for each reading that may be kept */
+    PageLoader(StoredReadings readings, List<Participant> participants, Semaphore cacheBudget) {
+        this.readings = readings;
+        this.cacheBudget = cacheBudget;
+        participants.forEach(participant -> devices.add(participant.deviceIndex()));
+    }
+
+    @Override
+    public @Nullable ReadingBlock loadReadings(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
+        ReadingBlock block = cachedBlocks.get(intervals);
+        if (block == null) {
+            // A whole range is addressed without a search.
+            boolean isDense = devices.getCardinality() > Verifier.PAGE_SIZE / 4;
+            block = readings.loadReadings(firstDeviceIndex, endDeviceIndex, isDense ? null : devices, intervals);
+            if (block != null && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
+                cachedBlocks.put(intervals, block);
+            }
+        }
+        return block;
+    }
+}

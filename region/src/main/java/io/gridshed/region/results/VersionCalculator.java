@@ -1,0 +1,161 @@
+package io.gridshed.region.results;
+
+import io.gridshed.api.config.RegionConfig;
+import io.gridshed.api.node.NodeRuntime;
+import io.gridshed.api.node.ThreadPriorities;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.LostPeriod;
+import io.gridshed.core.results.LostResults;
+import io.gridshed.core.results.ResultSettings;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.region.control.ControlPlane;
+import io.grpc.Status;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes an event's figures from the region's two logs, for versions and views alike. Thread-safe. */
+final class VersionCalculator implements AutoCloseable {
+    private static final int WORKER_NICE_INCREMENT = 15;
+
+    /** An ended event and those that may share its devices, as of {@code controlIndex}. */
+    record ControlCut(long controlIndex, RegionEvent event, List<RegionEvent> otherEvents, LostResults lost) {
+        @Nullable
+        LostPeriod findLostPeriod() {
+            return lost.findLostPeriod(event);
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final RegionConfig region;
+    private final ResultSettings settings;
+    private final ControlPlane control;
+    private final int intervalSeconds;
+    private final ForkJoinPool workers =
+            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), BackgroundWorker::new, null, false);
+
+    VersionCalculator(
+            NodeRuntime runtime,
+            RegionConfig region,
+            ResultSettings settings,
+            ControlPlane control,
+            int intervalSeconds) {
+        this.runtime = runtime;
+        this.region = region;
+        this.settings = settings;
+        this.control = control;
+        this.intervalSeconds = intervalSeconds;
+    }
+
+    /** @throws io.grpc.StatusRuntimeException if the event is unknown or running */
+    ControlCut captureCut(String eventId, Predicate<String> isVersionLost) {
+        long controlIndex = control.getState().getAppliedIndex();
+        List<RegionEvent> events = control.getState().getEvents().stream()
+                .flatMap(event -> event.findAsOf(controlIndex).stream())
+                .toList();
+        RegionEvent event = findEndedEvent(events, eventId);
+        List<RegionEvent> otherEvents = events.stream()
+                .filter(other -> !other.getEventId().equals(eventId)
+                        && !other.selectedDevices().isEmpty())
+                .toList();
+
+        return new ControlCut(
+                controlIndex, event, otherEvents, LostResults.findLostResults(control.getState(), isVersionLost));
+    }
+
+    ComputedVersion computeVersion(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous) {
+        var participants = new EventParticipants(
+                cut.event,
+                cut.otherEvents,
+                control.getState().getRegistry(),
+                readings.parameters(),
+                cut.lost.listCreditedIntervals(readings.parameters()));
+        return runtime.runComputation(() -> ComputedVersion.computeVersion(participants, readings, previous, workers));
+    }
+
+    private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {
+        RegionEvent event = events.stream()
+                .filter(candidate -> candidate.getEventId().equals(eventId))
+                .findFirst()
+                .orElseThrow(() -> Status.NOT_FOUND
+                        .withDescription(
+                                "region=%s has no event_id=%s: it has not received the event, or has lost it in a rebuild or restore"
+                                        .formatted(region.name(), eventId))
+                        .asRuntimeException());
+        if (event.isRunning()) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("event_id=%s has no result yet: it runs in region=%s until %s"
+                            .formatted(
+                                    eventId,
+                                    region.name(),
+                                    DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+                                            Instant.ofEpochMilli(event.getSpec().getEndMillis())
+                                                    .atZone(region.timeZone()))))
+                    .asRuntimeException();
+        }
+        return event;
+    }
+
+    VerificationParameters createParameters(
+            ControlCut cut, BaselineMethod method, @Nullable PublishedVersion previous) {
+        RegionEvent event = cut.event;
+        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        Instant windowStart = Instant.ofEpochMilli(window.startMillis());
+        LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
+        List<LocalDate> eventDays = Stream.concat(
+                        cut.otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
+                        cut.lost.streamWindows())
+                .flatMap(other -> other.listDates(region.timeZone()).stream())
+                .filter(date -> isInLookBack(date, eventDate) && !date.equals(eventDate))
+                .toList();
+
+        return new VerificationParameters(
+                method,
+                windowStart,
+                Instant.ofEpochMilli(window.endMillis()),
+                intervalSeconds,
+                region.timeZone(),
+                region.holidays().stream()
+                        .filter(date -> isInLookBack(date, eventDate))
+                        .toList(),
+                eventDays,
+                previous == null
+                        ? VerificationParameters.MAX_LOOK_BACK_DAYS
+                        : previous.getManifest().parameters().lookBackDays(),
+                settings.minimumControlCount(),
+                VerificationParameters.METHOD_VERSION,
+                EventParticipants.describeEvent(event, intervalSeconds, control.getRegionTimeMillis()));
+    }
+
+    /** Other dates stay out of the parameters, so that they cause no new version. */
+    private static boolean isInLookBack(LocalDate date, LocalDate eventDate) {
+        return !date.isAfter(eventDate)
+                && !date.isBefore(eventDate.minusDays(VerificationParameters.MAX_LOOK_BACK_DAYS));
+    }
+
+    @Override
+    public void close() {
+        workers.shutdownNow();
+    }
+
+    /** Uses only the CPU time that commands and uploads leave. */
+    private static final class BackgroundWorker extends ForkJoinWorkerThread {
+        BackgroundWorker(ForkJoinPool pool) {
+            super(pool);
+        }
+
+        @Override
+        protected void onStart() {
+            ThreadPriorities.lowerCurrentThread(WORKER_NICE_INCREMENT);
+        }
+    }
+}
