@@ -49,6 +49,11 @@ public final class RegistryMessages {
             TransferRecord.Builder reduced = record.toBuilder()
                     .clearRestrictions()
                     .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId));
+            // A restored cell may answer with a record from its backup, whose opt-out is that of a replaced unit.
+            if (record.getDevice().getKeyGeneration()
+                    != directory.getKeyGeneration(directory.findDeviceIndex(deviceId))) {
+                reduced.clearOptOutCounter().clearIsOptedOutLocally();
+            }
             for (Restriction restriction : record.getRestrictionsList()) {
                 if (!knownIds.containsEntry(directory.findDeviceIndex(deviceId), restriction.getRestrictionId())) {
                     reduced.addRestrictionsBuilder().setRestrictionId(restriction.getRestrictionId());

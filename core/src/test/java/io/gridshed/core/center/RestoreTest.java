@@ -11,10 +11,13 @@ import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -148,6 +151,34 @@ class RestoreTest {
 
         DeviceRegistry registry = fixture.getCell("south").getRegistry();
         assertThat(registry.getFormerRegion(registry.findDeviceIndex("d0"), 0)).isEqualTo("north");
+    }
+
+    @Test
+    void dropsTheOptOutCounterOfAReplacedUnitThatARestoredCellReleases() {
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        fixture.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(fixture.nowMillis)
+                        .setLocalOptOuts(LocalOptOutEntry.newBuilder()
+                                .addDeviceIndexes(0)
+                                .addCounters(6)
+                                .addIsOptedOut(false)));
+        releaseDevice("d0", "south");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        releaseDevice("d0", "north");
+        fixture.deliverAllItems();
+        fixture.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d0")));
+        fixture.deliverAllItems();
+        releaseDevice("d0", "south");
+
+        restoreSites(backup, Set.of("north"));
+
+        DeviceRegistry registry = fixture.getCell("south").getRegistry();
+        assertThat(fixture.findOwners("d0")).containsExactly("south");
+        assertThat(registry.getOptOutCounter(registry.findDeviceIndex("d0"))).isZero();
     }
 
     @Test

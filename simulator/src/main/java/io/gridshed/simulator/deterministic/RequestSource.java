@@ -40,6 +40,9 @@ abstract class RequestSource {
 
     /** Prefers the first few devices, so that different requests for one device race each other. */
     final List<SimulatedHome> chooseHomes(List<SimulatedHome> eligible) {
+        if (context.parameters().hasOneBusyDevice() && random.drawBoolean(0.7)) {
+            return List.of(homes.get(1));
+        }
         List<SimulatedHome> candidates = random.nextBoolean() ? eligible.subList(0, 3) : eligible;
         return random.shuffleItems(candidates).subList(0, random.drawBoolean(0.7) ? 1 : 2);
     }

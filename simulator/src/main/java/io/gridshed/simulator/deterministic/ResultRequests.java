@@ -16,10 +16,12 @@ import io.gridshed.simulator.deterministic.runtime.Coverage;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Draws corrections, requests for results and reads of results, and passes what it reads to the model. */
 final class ResultRequests extends RequestSource {
+    private static final String FILE_HEADER = "device_id,interval_start,interval_seconds,energy_wh\n";
     private static final String EVENT_PATH = "/v1/events/{event_id}/results";
     private static final String REGION_PATH = EVENT_PATH + "/regions/{region}/versions";
 
@@ -38,12 +40,7 @@ final class ResultRequests extends RequestSource {
         int wattHours = random.nextInt(60);
         var operation = new Operation(CENTER, context.getNowMicros());
         model.readings.addCorrection(operation, key, wattHours);
-        String file = "device_id,interval_start,interval_seconds,energy_wh\n%s,%s,%d,%d"
-                .formatted(
-                        key.deviceId(),
-                        Instant.ofEpochMilli(key.startMillis()),
-                        SimulationParameters.READING_INTERVAL_SECONDS,
-                        wattHours);
+        String file = FILE_HEADER + formatRow(key, wattHours);
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("POST", ReadingsClient.CORRECTION_PATH)
@@ -56,6 +53,25 @@ final class ResultRequests extends RequestSource {
                         operation.recordResponse(context.getNowMicros(), Outcome.ACKNOWLEDGED, List.of());
                     }
                 });
+    }
+
+    /** Imports what the devices that never left a region have uploaded, so that a rebuilt cell gets it again. */
+    void importReadings() {
+        Set<String> regions = Set.of(random.chooseItem(SimulatedCluster.REGIONS));
+        var file = new StringBuilder(FILE_HEADER);
+        model.readings.getUploads().forEach((key, upload) -> {
+            if (model.registry.findRegions(key.deviceId()).equals(regions)) {
+                file.append(formatRow(key, upload.wattHours()));
+            }
+        });
+        operator.sendUntilAnswered(
+                CENTER,
+                ApiCall.createCall("POST", ReadingsClient.IMPORT_PATH).withBody(file.toString()),
+                operator.createRequestId(),
+                response -> context.observer()
+                        .countCaseIf(
+                                response.parseUploadOutcome(ReadingFileReport.class) == Outcome.ACKNOWLEDGED,
+                                Coverage.READINGS_IMPORTED));
     }
 
     /** Requests or only reads an event's result, at the center or at a region. */
@@ -151,5 +167,14 @@ final class ResultRequests extends RequestSource {
                 call,
                 ResultResponses.Evidence.class,
                 evidence -> model.results.checkRows(manifest, evidence, requestedMicros, context.getNowMicros()));
+    }
+
+    private static String formatRow(ReadingModel.Key key, int wattHours) {
+        return "%s,%s,%d,%d\n"
+                .formatted(
+                        key.deviceId(),
+                        Instant.ofEpochMilli(key.startMillis()),
+                        SimulationParameters.READING_INTERVAL_SECONDS,
+                        wattHours);
     }
 }

@@ -113,11 +113,28 @@ final class ServerFaults {
         blockLinks(servers.subList(0, 1), servers.subList(1, 2), context.getMaxOutageMicros());
     }
 
+    /** Cuts off a site for a uniform duration, which is long enough for several requests to queue behind each other. */
+    void cutOffAnySite() {
+        String site = random.chooseItem(cluster.getConfig().getSiteNames());
+        setLinks(cluster.getSite(site), listOtherServers(site), /* isOneWay= */ false, /* isBlocked= */ true);
+        context.queue()
+                .scheduleTask(
+                        random.nextLong(context.getRemainingFaultMicros()),
+                        () -> setLinks(
+                                cluster.getSite(site),
+                                listOtherServers(site),
+                                /* isOneWay= */ false,
+                                /* isBlocked= */ false));
+    }
+
     private void cutOffSite(String site) {
-        List<SimulatedServer<?>> others = cluster.listServers().stream()
+        blockLinks(cluster.getSite(site), listOtherServers(site), 2 * context.getMaxOutageMicros());
+    }
+
+    private List<SimulatedServer<?>> listOtherServers(String site) {
+        return cluster.listServers().stream()
                 .filter(server -> !server.host.getSite().equals(site))
                 .toList();
-        blockLinks(cluster.getSite(site), others, 2 * context.getMaxOutageMicros());
     }
 
     private void cutSitePower(String site) {

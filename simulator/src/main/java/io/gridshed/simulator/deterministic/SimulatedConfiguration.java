@@ -9,6 +9,7 @@ import io.gridshed.api.config.RegionConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -48,6 +49,11 @@ final class SimulatedConfiguration {
                                 .toList(),
                         nodes,
                         Map.of())
+                .withSettings(
+                        "center",
+                        parameters.answersPendingEarly()
+                                ? Map.of("exemption_timeout", Duration.ofSeconds(1))
+                                : Map.of())
                 .withSettings("dispatch", parameters.createDispatchSettings())
                 .withSettings(
                         "results",

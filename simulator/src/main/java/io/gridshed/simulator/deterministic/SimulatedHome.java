@@ -47,6 +47,7 @@ final class SimulatedHome extends HomeHardware {
     /** By node process: an index of its control log that follows the acknowledged revocation of the installed key. */
     private final Map<CellProgram, Long> revocationIndexes = new HashMap<>();
 
+    private long commandedMillis;
     private long wakeUpMicros = Long.MAX_VALUE;
     private boolean isRecordedAsOnline = true;
 
@@ -212,8 +213,10 @@ final class SimulatedHome extends HomeHardware {
         }
         if (!state.equals(previousState)) {
             commandingRegion = region;
+            commandedMillis = getDeviceMillis();
             context.model().addApplication(new Curtailment(context.getNowMicros(), deviceId, state.eventId(), region));
         } else if (redirectedMillis != DeviceAgent.NOT_OUTSTANDING
+                && redirectedMillis > commandedMillis
                 && region.equals(commandingRegion)
                 && isCurtailed()) {
             context.model()

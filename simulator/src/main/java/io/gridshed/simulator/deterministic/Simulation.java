@@ -100,9 +100,10 @@ public final class Simulation {
         var workload = new Workload(dependencies);
         homesByRegion.forEach(workload.registry::enrollDevices);
         var homeFaults = new HomeFaults(context, homes);
-        workload.startRequests(homeFaults);
+        var serverFaults = new ServerFaults(context, cluster, homeFaults);
+        workload.startRequests(homeFaults, serverFaults);
         homeFaults.startFaults();
-        new ServerFaults(context, cluster, homeFaults).startFaults();
+        serverFaults.startFaults();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");

@@ -13,6 +13,8 @@ import java.time.Duration;
  * @param longDelayProbability the share of device datagrams that are delayed by 1 to 40 s
  * @param senderPauseProbability the share of the RPCs with a change whose sender pauses before it writes them
  * @param resultDelaySeconds the time from an event's window to its first result version, and between versions
+ * @param hasOneBusyDevice whether most requests for devices name the same one
+ * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
  */
 record SimulationParameters(
         int deviceCount,
@@ -31,7 +33,9 @@ record SimulationParameters(
         double duplicationProbability,
         double longDelayProbability,
         double senderPauseProbability,
-        int resultDelaySeconds) {
+        int resultDelaySeconds,
+        boolean hasOneBusyDevice,
+        boolean answersPendingEarly) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(SeededRandom random) {
@@ -55,7 +59,9 @@ record SimulationParameters(
                 random.drawRate(0.1),
                 random.drawRate(0.03),
                 random.drawRate(0.2),
-                random.nextInt(5, 60));
+                random.nextInt(5, 60),
+                random.drawBoolean(0.3),
+                random.drawBoolean(0.3));
     }
 
     /** Minimum on and off times shrink to seconds, so that short events release and add devices again. */

@@ -28,7 +28,7 @@ final class Workload extends RequestSource {
         recovery = new SiteRecovery(dependencies, registry);
     }
 
-    void startRequests(HomeFaults homeFaults) {
+    void startRequests(HomeFaults homeFaults, ServerFaults serverFaults) {
         context.queue().scheduleTask(START_DELAY_MICROS, events::submitEvent);
         List<Runnable> actions = List.of(
                 events::submitEvent,
@@ -49,6 +49,7 @@ final class Workload extends RequestSource {
         registry.definePrograms();
         openAdr.createProgram();
         repeatInSomeSeeds(0.4, 12, () -> chooseHomes(homes).forEach(homeFaults::disconnectHome));
+        repeatInSomeSeeds(0.2, 3, serverFaults::cutOffAnySite);
         repeatInSomeSeeds(0.6, 20, registry::updateDevices);
         repeatInSomeSeeds(0.4, 8, registry::moveDevices);
         repeatInSomeSeeds(0.3, 4, registry::changeAnyProgram);
@@ -62,6 +63,7 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.5, 4, recovery::loseSite);
         if (context.parameters().hasResults()) {
             repeatInSomeSeeds(0.5, 10, results::correctReading);
+            repeatInSomeSeeds(0.5, 8, results::importReadings);
             repeatInSomeSeeds(0.8, 40, results::fetchResult);
         }
     }

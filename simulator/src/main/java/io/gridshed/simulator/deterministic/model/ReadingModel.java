@@ -44,6 +44,10 @@ public final class ReadingModel {
         rebuildMicrosByRegion.put(region, nowMicros);
     }
 
+    public Map<Key, Upload> getUploads() {
+        return uploads;
+    }
+
     /** Returns the acknowledged readings that no lost cell may have held. */
     public Map<Key, Upload> getDurableUploads() {
         return Maps.filterEntries(uploads, entry -> !mayBeLost(entry.getKey(), entry.getValue()));

@@ -39,9 +39,14 @@ public final class ReferenceModel {
     }
 
     public void checkCurtailments() {
-        // A rebuilt cell can number no release for a device that has left it.
-        contacts.removeIf(contact -> readings.hasLostOwnershipHistory(contact.deviceId()));
-        for (Curtailment curtailment : Iterables.concat(transmissions, contacts)) {
+        for (Curtailment contact : contacts) {
+            // A rebuilt cell can number no release for a device that has left it.
+            report.checkCase(
+                    Promise.P4,
+                    readings.hasLostOwnershipHistory(contact.deviceId()),
+                    () -> contact + " was not released before the redirect");
+        }
+        for (Curtailment curtailment : transmissions) {
             long cancelMicros = events.findCancelMicros(curtailment.eventId(), curtailment.region());
             report.checkCase(
                     Promise.P4,

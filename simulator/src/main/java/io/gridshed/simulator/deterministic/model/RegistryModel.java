@@ -29,7 +29,7 @@ public final class RegistryModel {
     }
 
     /** Returns every region that may have owned the device, and the empty string if it may have been removed. */
-    Set<String> findRegions(String deviceId) {
+    public Set<String> findRegions(String deviceId) {
         return getRegister(deviceId, REGION).listWrites().stream()
                 .map(Register.Write::value)
                 .collect(Collectors.toSet());
