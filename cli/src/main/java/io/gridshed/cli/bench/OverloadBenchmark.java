@@ -65,7 +65,7 @@ final class OverloadBenchmark {
 
     OverloadReport runBenchmark(CommandArrivals arrivals, Path workDirectory) throws IOException, InterruptedException {
         waitUntilOnline();
-        var probes = new Probes(directory, center, arrivals, population.getDeviceCount(), workDirectory);
+        var probes = new Probes(directory, center, arrivals, options.runningFraction * population.getDeviceCount(), workDirectory);
         progress.accept("Warming up with one trial");
         probes.runTrial(new Probes.Samples());
         OverloadReport.Phase quiet = runPhase("Quiet", probes);
@@ -96,9 +96,9 @@ final class OverloadBenchmark {
 
     /** Asks the regions, since other processes may run most of the devices. */
     private void waitUntilOnline() throws IOException {
-        long expectedCount = IntStream.range(0, population.getDeviceCount())
+        long expectedCount = Math.round(options.runningFraction * IntStream.range(0, population.getDeviceCount())
                 .filter(device -> !population.isPermanentlyOffline(device))
-                .count();
+                .count());
         RateLimiter progressLimiter = RateLimiter.create(0.2);
         boolean isOnline = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
             int onlineCount = center.getHealth().regions().stream()
@@ -119,7 +119,9 @@ final class OverloadBenchmark {
         Thread.sleep(SETTLING_TIME);
         var samples = new Probes.Samples();
         for (int trial = 1; trial <= options.trialCount; trial++) {
-            probes.runTrial(samples);
+            int failureCount = samples.failures().size();
+probes.runTrial(samples);
+samples.failures().stream().skip(failureCount).forEach(progress);
             progress.accept("%s trial %d of %d, in ms: %s"
                     .formatted(
                             name,
@@ -133,7 +135,7 @@ final class OverloadBenchmark {
     }
 
     private void createFeederEvent(Feeder feeder) throws IOException {
-        double targetMw = FEEDER_EVENT_MW_PER_DEVICE * feeder.fleetFraction() * population.getDeviceCount();
+        double targetMw = FEEDER_EVENT_MW_PER_DEVICE * feeder.fleetFraction() * options.runningFraction * population.getDeviceCount();
         Probes.checkCommitted(center.createEvent(
                 getEventId(feeder),
                 Probes.createEventRequest(

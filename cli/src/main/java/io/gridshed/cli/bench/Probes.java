@@ -69,7 +69,7 @@ final class Probes {
             ClusterDirectory directory,
             OperatorClient center,
             CommandArrivals arrivals,
-            int deviceCount,
+            double deviceCount,
             Path workDirectory)
             throws IOException {
         this.directory = directory;
