@@ -36,7 +36,11 @@ final class LoadOptions {
                     "New idle connections a second, on each HTTPS port of the center, and the HTTPS and MQTT ports of one region node (default: ${DEFAULT-VALUE}).")
     int idleConnectionsPerSecond = 500;
 
-    @Option(names = "--running-fraction", paramLabel = "F", description = "The share of the fleet that all shards together run, which scales the targets (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--running-fraction",
+            paramLabel = "F",
+            description =
+                    "The share of the fleet that all shards together run, which scales the targets (default: ${DEFAULT-VALUE}).")
     double runningFraction = 1;
 
     void checkOptions() {

@@ -65,7 +65,8 @@ final class OverloadBenchmark {
 
     OverloadReport runBenchmark(CommandArrivals arrivals, Path workDirectory) throws IOException, InterruptedException {
         waitUntilOnline();
-        var probes = new Probes(directory, center, arrivals, options.runningFraction * population.getDeviceCount(), workDirectory);
+        var probes = new Probes(
+                directory, center, arrivals, options.runningFraction * population.getDeviceCount(), workDirectory);
         progress.accept("Warming up with one trial");
         probes.runTrial(new Probes.Samples());
         OverloadReport.Phase quiet = runPhase("Quiet", probes);
@@ -96,9 +97,10 @@ final class OverloadBenchmark {
 
     /** Asks the regions, since other processes may run most of the devices. */
     private void waitUntilOnline() throws IOException {
-        long expectedCount = Math.round(options.runningFraction * IntStream.range(0, population.getDeviceCount())
-                .filter(device -> !population.isPermanentlyOffline(device))
-                .count());
+        long expectedCount = Math.round(options.runningFraction
+                * IntStream.range(0, population.getDeviceCount())
+                        .filter(device -> !population.isPermanentlyOffline(device))
+                        .count());
         RateLimiter progressLimiter = RateLimiter.create(0.2);
         boolean isOnline = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
             int onlineCount = center.getHealth().regions().stream()
@@ -120,8 +122,8 @@ final class OverloadBenchmark {
         var samples = new Probes.Samples();
         for (int trial = 1; trial <= options.trialCount; trial++) {
             int failureCount = samples.failures().size();
-probes.runTrial(samples);
-samples.failures().stream().skip(failureCount).forEach(progress);
+            probes.runTrial(samples);
+            samples.failures().stream().skip(failureCount).forEach(progress);
             progress.accept("%s trial %d of %d, in ms: %s"
                     .formatted(
                             name,
@@ -135,7 +137,10 @@ samples.failures().stream().skip(failureCount).forEach(progress);
     }
 
     private void createFeederEvent(Feeder feeder) throws IOException {
-        double targetMw = FEEDER_EVENT_MW_PER_DEVICE * feeder.fleetFraction() * options.runningFraction * population.getDeviceCount();
+        double targetMw = FEEDER_EVENT_MW_PER_DEVICE
+                * feeder.fleetFraction()
+                * options.runningFraction
+                * population.getDeviceCount();
         Probes.checkCommitted(center.createEvent(
                 getEventId(feeder),
                 Probes.createEventRequest(
