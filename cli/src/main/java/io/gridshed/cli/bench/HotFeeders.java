@@ -2,6 +2,7 @@ package io.gridshed.cli.bench;
 
 import io.gridshed.simulator.fleet.population.Feeder;
 import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +33,7 @@ final class HotFeeders {
 
     /** Half of the devices are left for medical exemptions, whose release no opt-out may anticipate. */
     static boolean canOptOut(int device) {
-        return device % 2 == 0;
+        return RandomStream.drawUniform(0, device, "can_opt_out") < 0.5;
     }
 
     List<Feeder> getFeeders() {
