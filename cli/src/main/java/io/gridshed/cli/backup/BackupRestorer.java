@@ -10,7 +10,10 @@ import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.log.SnapshotArchives;
 import io.gridshed.api.node.LogKind;
 import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.api.operator.CenterFence;
 import io.gridshed.api.operator.Checks;
+import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
@@ -146,7 +149,12 @@ final class BackupRestorer {
 
     private Path downloadCell(String region) throws IOException {
         Path file = BackupManifest.getArchiveFile(stagingDirectory, region, LogKind.CONTROL);
-        try {
+        try (var client =
+                OperatorClient.connectToSite(cluster, config.getVoters(region), OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
+            client.sendRequest(
+                    ApiRequest.createRequest("POST", CenterFence.PATH)
+                            .withJson(new CenterFence(now.toEpochMilli(), /* centerRetired= */ true)),
+                    CenterFence.class);
             new BackupWriter(cluster, progress).downloadArchive(region, LogKind.CONTROL, file, cipher);
             return file;
         } catch (ProblemException e) {

@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -126,7 +127,7 @@ final class CenterRecovery {
         long epoch = Math.max(nowMillis, center.getCells().getLastEpoch());
         long sequence = Math.max(nowMillis, center.getOutbox().getLastSequence());
         for (RegionStateMachine state : states) {
-            epoch = Math.max(epoch, state.getEpoch());
+            epoch = Longs.max(epoch, state.getEpoch(), state.getHeader().getFenceEpoch());
             sequence = Math.max(sequence, state.getHeader().getLastCenterSequence());
         }
         center.getCells().restoreLastEpoch(epoch);

@@ -9,6 +9,8 @@ import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.CenterFence;
+import io.gridshed.api.operator.Checks;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -27,12 +29,17 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RecordedAction;
+import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.RegistryBatch;
+import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -106,6 +113,33 @@ public final class LocalOperations {
         }
         commitAction(action.setNarrowRestrictionId(exemptionId));
         return createResponse(action, null, null, exemptionId);
+    }
+
+    /**
+     * Rejects the messages of a lost center from now on. One in a paused node or an uncommitted log entry could otherwise take
+     * effect after a restore has read this cell's state.
+     */
+    CenterFence fenceCenter(CenterFence fence) {
+        Checks.checkInput(fence.centerRetired(), "Retire every node of the center, and then set center_retired=true");
+        control.startReadBarrier().join();
+        RegionHeader header = state.getHeader();
+        long maxEpoch = control.getRegionTimeMillis() + Duration.ofDays(1).toMillis();
+        Checks.checkInput(
+                header.getFenceEpoch() <= fence.epoch() && fence.epoch() <= maxEpoch,
+                "epoch=%d must be between %d and %d. Check the clock of the machine that restores the center."
+                        .formatted(fence.epoch(), header.getFenceEpoch(), maxEpoch));
+        // A cell without an epoch must still accept the one that the backup has assigned to it.
+        if (header.getEpoch() > 0) {
+            control.applyRegistryChange(RegistryChange.newBuilder()
+                            .setCenterSequence(header.getLastCenterSequence())
+                            .setFence(Fence.newBuilder()
+                                    .setCellId(header.getCellId())
+                                    .setEpoch(fence.epoch()))
+                            .setBatch(RegistryBatch.getDefaultInstance())
+                            .build())
+                    .join();
+        }
+        return fence;
     }
 
     /** Commits an action that changes no control state to the audit log. */

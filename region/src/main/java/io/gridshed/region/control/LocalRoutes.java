@@ -4,6 +4,7 @@ import io.gridshed.api.auth.Permission;
 import io.gridshed.api.http.Request;
 import io.gridshed.api.http.Route;
 import io.gridshed.api.operator.CancelRequest;
+import io.gridshed.api.operator.CenterFence;
 import io.gridshed.api.operator.ClusterHealth;
 import io.gridshed.api.operator.EventStatus;
 import io.gridshed.api.operator.EventSummary;
@@ -98,6 +99,15 @@ final class LocalRoutes {
                                         request.getPageRequest(),
                                         request.getBooleanQueryParameter("newest_first"),
                                         request.getPrincipal().role())),
+                Route.defineRoute(
+                                "POST",
+                                CenterFence.PATH,
+                                Permission.ADMINISTER,
+                                "Reject the center's messages until it is restored from a backup")
+                        .acceptJson(CenterFence.class)
+                        .respondWithJson(
+                                CenterFence.class,
+                                request -> operations.fenceCenter(request.readJson(CenterFence.class))),
                 Route.defineRoute("GET", "/v1/regions", Permission.READ_MONITORING, "Read this region's health")
                         .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }

@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.api.node.LogKind;
+import io.gridshed.api.operator.CenterFence;
 import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.core.region.RegionEvent;
@@ -70,7 +71,7 @@ final class SiteRecovery extends RequestSource {
             model.results.forgetVersions(site);
             if (site.equals(CENTER)) {
                 registry.forgetPendingImports();
-                restoreCenter(new TreeMap<>());
+                fenceCenter(SimulatedCluster.REGIONS);
             } else {
                 replaceCell(site);
             }
@@ -89,6 +90,19 @@ final class SiteRecovery extends RequestSource {
                         listener.accept(backup);
                     }));
         });
+    }
+
+    private void fenceCenter(List<String> remainingRegions) {
+        if (remainingRegions.isEmpty()) {
+            restoreCenter(new TreeMap<>());
+            return;
+        }
+        operator.fetchJson(
+                remainingRegions.getFirst(),
+                ApiCall.createCall("POST", CenterFence.PATH)
+                        .withJson(new CenterFence(context.getNow().toEpochMilli(), /* centerRetired= */ true)),
+                CenterFence.class,
+                _ -> fenceCenter(remainingRegions.subList(1, remainingRegions.size())));
     }
 
     /** @param cells the present states of the regions that have answered so far */
