@@ -7,6 +7,7 @@ import io.gridshed.api.results.ResultResponses;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.simulator.check.Promise;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class ResultModel {
 
     private record Version(Chain chain, int number) {}
 
-    /** The intervals of the treated devices: those in the window, and those of them that count for the event. */
+    /** The intervals of the treated devices: those in the window and its ramps, and those of them that count for the event. */
     private record Content(Set<ReadingModel.Key> windowKeys, Set<ReadingModel.Key> creditedKeys) {}
 
     private final ReadingModel readings;
@@ -85,10 +86,13 @@ public final class ResultModel {
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
         long intervalCount = (manifest.parameters().windowEnd().toEpochMilli() - startMillis) / intervalMillis;
+        EventFacts ramps = requireNonNull(manifest.parameters().event());
         for (int rowIndex = 0; rowIndex < evidence.rows().size(); rowIndex++) {
             Participant device = evidence.rows().get(rowIndex).participant();
             DeviceReadings inputs = evidence.readings().get(rowIndex);
-            for (int offset = 0; offset < intervalCount && device.treated(); offset++) {
+            for (int offset = -ramps.rampInIntervalCount();
+                    offset < intervalCount + ramps.rampOutIntervalCount() && device.treated();
+                    offset++) {
                 var key = new ReadingModel.Key(device.deviceId(), startMillis + offset * intervalMillis);
                 content.windowKeys().add(key);
                 if (isExcluded(device, offset)) {
