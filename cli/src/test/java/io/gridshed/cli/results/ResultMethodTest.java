@@ -18,29 +18,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What published results say about their coverage, their ramps and their method. */
-class ResultMethodTest {
-    @TempDir
-    private Path directory;
-
-    private ResultCluster cluster;
-    private SimulatedRegion north;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        cluster = new ResultCluster(directory.resolve("cluster"), "north");
-        north = cluster.regions.getFirst();
-    }
-
-    @AfterEach
-    void stopCluster() throws IOException {
-        cluster.close();
-    }
+class ResultMethodTest extends OneRegionFixture {
 
     @Test
     void showsTheCoverageOfAnUnfinishedWindowWithEveryTotal() {

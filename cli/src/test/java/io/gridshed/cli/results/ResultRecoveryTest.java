@@ -19,32 +19,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Results of a rebuilt or restored region. A backup is a new region that repeats the first steps of the lost one. */
-class ResultRecoveryTest {
+class ResultRecoveryTest extends OneRegionFixture {
     private static final int DEVICE = TREATED.getFirst();
     private static final long HOURLY_SHED_WH = 500L * TREATED.size();
-
-    @TempDir
-    private Path directory;
-
-    private ResultCluster cluster;
-    private SimulatedRegion north;
-
-    @BeforeEach
-    void startCluster() throws IOException {
-        cluster = new ResultCluster(directory.resolve("cluster"), "north");
-        north = cluster.regions.getFirst();
-    }
-
-    @AfterEach
-    void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @Test
     void skipsVersionNumbersThatOnlyTheLostCellKnew() throws IOException {
