@@ -419,7 +419,8 @@ final class CenterRecovery {
             if (spec.getRevision() > known.getRevision()) {
                 shares.put(
                         region,
-                        Share.newBuilder()
+                        known.toBuilder()
+                                .clearHardEndMillis()
                                 .setWatts(spec.getTargetWatts())
                                 .setDeliveredRevision(spec.getRevision())
                                 .setAppliedRevision(spec.getRevision())

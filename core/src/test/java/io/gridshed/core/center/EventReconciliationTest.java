@@ -169,6 +169,18 @@ class EventReconciliationTest {
         assertThat(center.getCell("north").getEvents()).noneMatch(RegionEvent::isRunning);
     }
 
+    @Test
+    void keepsTheHardEndOfARegionalCancelAtARestoreOfTheCenter() {
+        long cancelMillis = center.nowMillis;
+        cancelLocally(0);
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        cancelEvent();
+
+        center.restoreCenter(backup);
+
+        assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(cancelMillis);
+    }
+
     private Decision applyAmendWithoutConfirmation() {
         Decision amend = amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
         assertThat(deliverSpec(EventReconciliation.listDeliveries(center.state)

@@ -39,6 +39,7 @@ import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.replication.LogUnavailableException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -72,19 +73,21 @@ public final class LocalOperations {
 
     /** Refuses an unknown event, so that a mistyped identifier cannot pass for a cancel. */
     public OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
-        readEvent(eventId);
+        checkNotRestored();
+        getEvent(eventId);
         commitCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
         return createResponse(
                 action, null, summarizeEvent(state.findEvent(eventId).orElseThrow()), null);
     }
 
     OperationResponse cancelAllEvents(LocalAction.Builder action, CancelRequest request) {
+        checkNotRestored();
         ControlResult result = commitCancel(action, LocalCancel.newBuilder().setIsForAllEvents(true), request);
         return createResponse(action, "Cancelled event_ids=" + result.getCancelledEventIdsList(), null, null);
     }
 
     public OperationResponse addExemption(LocalAction.Builder action, ExemptionRequest request) {
-        control.startReadBarrier().join();
+        checkNotRestored();
         if (isNewRequest(action)) {
             checkExemption(request);
         }
@@ -104,7 +107,7 @@ public final class LocalOperations {
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */
     OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
-        control.startReadBarrier().join();
+        checkNotRestored();
         if (isNewRequest(action)
                 && state.findRestrictedDevices(exemptionId)
                         .map(RoaringBitmap::isEmpty)
@@ -277,8 +280,24 @@ public final class LocalOperations {
         return result;
     }
 
+    /**
+     * Waits for a read barrier. Until its rebuild, a restored cell releases no device and may list devices that another region
+     * now commands, so it can acknowledge no change.
+     */
+    private void checkNotRestored() {
+        control.startReadBarrier().join();
+        if (state.getHeader().getIsRestored()) {
+            throw new LogUnavailableException("region=" + region
+                    + " takes no change until 'region rebuild' has finished. Send the request to the center.");
+        }
+    }
+
     private RegionEvent readEvent(String eventId) {
         control.startReadBarrier().join();
+        return getEvent(eventId);
+    }
+
+    private RegionEvent getEvent(String eventId) {
         return state.findEvent(eventId).orElseThrow(() -> createNotFound("event_id", eventId));
     }
 

@@ -3,8 +3,10 @@ package io.gridshed.region.control;
 import static io.gridshed.region.control.ControlMessages.createEnrollment;
 import static io.gridshed.region.control.ControlMessages.createEpochChange;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.gridshed.api.operator.CancelRequest;
 import io.gridshed.api.operator.ExemptionKind;
 import io.gridshed.api.operator.ExemptionRequest;
 import io.gridshed.api.operator.OperationResponse;
@@ -40,6 +42,20 @@ class LocalExemptionKeyTest {
 
         assertThat(rebuilt.getState().getExemptDevices()).containsExactly(1);
         assertThat(exemptDevice(rebuilt, "d1")).isEqualTo(exemptionId);
+    }
+
+    @Test
+    void takesNoExemptionOrCancelBetweenARestoreAndItsRebuild() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        control.getState().detachFromCell(control.getState().getAppliedIndex() + 1);
+        var operations = new LocalOperations("north", control, new StatusReader("north-1", control, observations));
+
+        assertThatThrownBy(() -> exemptDevice(control, "d0")).hasMessageContaining("region rebuild");
+        assertThatThrownBy(() -> operations.cancelEvent(LocalAction.newBuilder(), "E1", CancelRequest.IMMEDIATE))
+                .hasMessageContaining("region rebuild");
+        assertThat(control.getState().getLastAuditSequence()).isZero();
     }
 
     private ControlLog createCell(String cellId) {
