@@ -26,23 +26,32 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** A node's HTTPS server. It authenticates and authorizes each request, and reports every error as a problem. */
 public final class HttpServer implements AutoCloseable {
@@ -74,6 +83,8 @@ public final class HttpServer implements AutoCloseable {
             config.http.compressionStrategy = CompressionStrategy.NONE;
             addTlsConnector(config, context);
             config.jetty.modifyServer(jetty -> jetty.setErrorHandler(new ProtocolErrorHandler()));
+            config.jetty.modifyServletContextHandler(
+                    handler -> handler.addFilter(HttpServer::hideAsyncState, "/*", EnumSet.of(DispatcherType.REQUEST)));
             config.routes.exception(Exception.class, HttpServer::sendProblem);
             config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
             for (Route route : routes) {
@@ -150,6 +161,19 @@ public final class HttpServer implements AutoCloseable {
         });
     }
 
+    /** No handler is asynchronous, but Jetty reports an aborted response as such, and Javalin then logs an error. */
+    private static void hideAsyncState(ServletRequest request, ServletResponse response, FilterChain chain)
+            throws IOException, ServletException {
+        chain.doFilter(
+                new HttpServletRequestWrapper((HttpServletRequest) request) {
+                    @Override
+                    public boolean isAsyncStarted() {
+                        return false;
+                    }
+                },
+                response);
+    }
+
     private void addTlsConnector(JavalinConfig config, NodeContext context) {
         String nodeId = context.node().id();
         var tls = new SslContextFactory.Server();
@@ -160,7 +184,7 @@ public final class HttpServer implements AutoCloseable {
         config.jetty.addConnector((server, http) -> {
             // The node has one certificate, and the client checks its names.
             http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
-            var tlsFactory = new SslConnectionFactory(tls, "http/1.1");
+            var tlsFactory = new TlsConnectionFactory(tls);
             tlsFactory.addBean(connections);
             var connector = new ServerConnector(server, 1, 1, tlsFactory, new HttpConnectionFactory(http));
             connector.setHost(address.getHostString());
@@ -252,7 +276,8 @@ public final class HttpServer implements AutoCloseable {
     private static void sendProblem(Exception failure, Context exchange) {
         if (exchange.res().isCommitted()) {
             // Without the final chunk, the client cannot take the truncated body for a complete one.
-            LOG.warn("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());
+            LOG.atLevel(failure instanceof EofException ? Level.DEBUG : Level.WARN)
+                    .log("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());
             ServletContextRequest.getServletContextRequest(exchange.req())
                     .getServletChannel()
                     .abort(failure);

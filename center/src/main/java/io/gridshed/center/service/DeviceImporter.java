@@ -71,7 +71,7 @@ public final class DeviceImporter {
             String principal, String fileName, InputStream file, boolean isDryRun, ReportListener listener)
             throws IOException {
         if (!importPermit.tryAcquire()) {
-            throw ProblemType.REFUSED.createException("Another import is running on this node");
+            throw ProblemType.OVERLOADED.createException("Another import is running on this node");
         }
         try (var staged = new StagedImport(context.openTemporaryFile())) {
             List<String> regions = context.config().getRegionNames();

@@ -71,7 +71,7 @@ public final class ExemptionImporter {
     /** Writes reports to {@code output}. Throws before the first if the file is invalid, and has then changed nothing. */
     public void importExemptions(Options options, InputStream file, OutputStream output) throws IOException {
         if (!importPermit.tryAcquire()) {
-            throw ProblemType.REFUSED.createException("Another import of exemptions is running on this node");
+            throw ProblemType.OVERLOADED.createException("Another import of exemptions is running on this node");
         }
         try (CsvReader reader = CsvReader.openReader(file, options.fileName(), ExemptionColumns.REQUIRED_COLUMNS)) {
             DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);

@@ -33,7 +33,7 @@ final class LoadOptions {
             names = "--idle-connection-rate",
             paramLabel = "N",
             description =
-                    "New idle connections a second, on each HTTPS port of the center, and the HTTPS and MQTT ports of one region node (default: ${DEFAULT-VALUE}).")
+                    "New idle connections a second, on the HTTPS port of one center node, and the HTTPS and MQTT ports of one region node (default: ${DEFAULT-VALUE}).")
     int idleConnectionsPerSecond = 500;
 
     @Option(

@@ -74,7 +74,8 @@ final class OperatorLoad implements Closeable {
                 () -> describeRead(
                         chooseClient().getDevice(feeders.chooseDeviceId()).live() != null));
         startStream("previews", options.previewsPerSecond, this::sendPreview);
-        centerNodes.forEach(node -> startIdleConnections(node, NodePort.HTTPS, options));
+        // More ports would exceed the open-file limit of this process. The probes use these two nodes.
+        startIdleConnections(centerNodes.getFirst(), NodePort.HTTPS, options);
         NodeConfig regionNode = getLoadedRegionNode(config);
         startIdleConnections(regionNode, NodePort.HTTPS, options);
         startIdleConnections(regionNode, NodePort.MQTT, options);

@@ -15,13 +15,13 @@ import org.HdrHistogram.Histogram;
 /** Starts requests of one kind at a fixed rate, whether or not the earlier ones have been answered. */
 final class RequestStream implements AutoCloseable {
     /** Keeps this process within its open-file limit. */
-    private static final int MAX_IN_FLIGHT_COUNT = 3000;
+    private static final double MAX_IN_FLIGHT_SECONDS = 1.25;
 
     private final String name;
     private final Callable<String> request;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+    private final Semaphore permits;
     private final Histogram latencyMicros = new Histogram(2);
     private final Multiset<String> outcomes = TreeMultiset.create();
 
@@ -32,6 +32,7 @@ final class RequestStream implements AutoCloseable {
     RequestStream(String name, double ratePerSecond, Callable<String> request) {
         this.name = name;
         this.request = request;
+        permits = new Semaphore((int) Math.max(100, MAX_IN_FLIGHT_SECONDS * ratePerSecond));
         if (ratePerSecond > 0) {
             long periodNanos = Math.round(1e9 / ratePerSecond);
             var dueNanos = new AtomicLong(System.nanoTime());

@@ -39,6 +39,11 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // Virtual threads are not preempted, so the few scans that may run at once each need a carrier of their own.
+        System.getProperties()
+                .putIfAbsent(
+                        "jdk.virtualThreadScheduler.parallelism",
+                        Integer.toString(Runtime.getRuntime().availableProcessors() + 6));
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
         if (isSupervised) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
