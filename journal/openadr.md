@@ -27,7 +27,10 @@ leader amends one event's target. The price is that a cut-off region keeps its l
 region's event state would remove that price; it needs shares as fractions, and is not built.
 
 A target of zero is not possible: an amend scales the regional shares by the ratio of the targets, and zero would erase
-their proportions. An inner zero therefore runs at 1 kW.
+their proportions. An inner zero first ran at 1 kW, which curtailed homes while the request said nothing. Refusing such
+a schedule would lose all of its shed. Each contiguous run of steps is now its own dispatch event. Creating all of them at once
+would need up to 1,008 quotes in one request, and an amendment would have to replace them together. So the leader creates the
+next one when the previous one ends, which also leaves a scheduled event for `cancel-all` to find during the gap.
 
 The guard against a target far above capacity would see only the current step. Nobody can be asked when a later step
 begins, so the highest step is checked when the document arrives.

@@ -30,7 +30,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
-    volatile boolean isSheddingQuotes;
+    public volatile boolean isSheddingQuotes;
     volatile Runnable beforeChange = () -> {};
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();

@@ -37,6 +37,8 @@ final class EventDispatcher {
     private static final int MAX_NAME_LENGTH = 400;
     private static final int HIGHEST_PRIORITY = 100;
 
+    private static final long OCCURRENCE_RETRY_MILLIS = 30_000;
+
     private final OpenAdrSettings settings;
     private final CenterReplica replica;
     private final ObjectStore store;
@@ -106,7 +108,7 @@ final class EventDispatcher {
         EventLink link = base.getLink();
         long nowMillis = replica.getEpochMillis();
         StepPlanner.findStep(link.getStepsList(), nowMillis)
-                .filter(step -> step.getWatts() != link.getAppliedWatts())
+                .filter(step -> step.getStartMillis() <= nowMillis && step.getWatts() != link.getAppliedWatts())
                 .filter(_ -> findActiveEvent(link)
                         .filter(active -> !isCancelledByOperator(active) && nowMillis < active.getEndMillis())
                         .isPresent())
@@ -128,6 +130,52 @@ final class EventDispatcher {
                                 operation.getOpenadrChangeBuilder().setObject(object);
                             });
                 });
+    }
+
+    /** Schedules the next occurrence once the active event has ended, so that operators can see and cancel it. */
+    void scheduleNextOccurrence(OpenAdrObject base) {
+        EventLink link = base.getLink();
+        long nowMillis = replica.getEpochMillis();
+        long previousEndMillis = link.getOccurrenceEndMillis();
+        StepPlanner.findStep(link.getStepsList(), nowMillis)
+                .filter(step -> previousEndMillis != 0 && previousEndMillis < step.getStartMillis())
+                .ifPresent(step -> findActiveEvent(link)
+                        .filter(previous -> !isCancelledByOperator(previous) && previous.getEndMillis() <= nowMillis)
+                        .ifPresent(previous -> createOccurrence(base, previous, step)));
+    }
+
+    private void createOccurrence(OpenAdrObject base, EventRecord previous, TargetStep step) {
+        // A key has one decision, so this one limits the rate of retries after a refusal.
+        String key = "openadr-occurrence-%s-%d-%d"
+                .formatted(base.getId(), base.getChangeCount(), replica.getEpochMillis() / OCCURRENCE_RETRY_MILLIS);
+        store.commitRequest(
+                new Caller(base.getClientId(), key),
+                "resume_event",
+                ImmutableMap.of("id", base.getId()),
+                operation -> {
+                    OpenAdrObject.Builder object = ObjectStore.createSuccessor(base);
+                    EventLink.Builder link = object.getLinkBuilder();
+                    selectStep(link, step);
+                    Scope scope = RegionViews.describeScope(previous.getNamedRegionsList(), previous.getScope());
+                    prepareCreation(
+                            operation, link, createRequest(base, link, step, previous.getName(), scope, previous.getPriority()));
+                    operation.getOpenadrChangeBuilder().setObject(object);
+                });
+    }
+
+    private static void selectStep(EventLink.Builder link, TargetStep step) {
+        link.setAppliedWatts(step.getWatts())
+                .setOccurrenceEndMillis(StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step));
+    }
+
+    /** The new dispatch event inherits the opt-outs and regional cancels of the earlier ones of {@code link}. */
+    private void prepareCreation(OperatorRequest.Builder operation, EventLink.Builder link, EventRequest request) {
+        quoter.prepareCreation(request, operation);
+        if (!operation.hasRefusal()) {
+            EventRecord.Builder created = operation.getCreateEventBuilder().getEventBuilder();
+            created.addAllReplacedEventIds(link.getEventIdsList());
+            link.addEventIds(created.getEventId()).setActiveEventId(created.getEventId());
+        }
     }
 
     /** Returns whether an operator cancelled the active event, at the center or in every region. */
@@ -209,11 +257,11 @@ final class EventDispatcher {
             });
             return;
         }
+        selectStep(link, step.get());
         EventRequest request = createRequest(base, link, event, program, step.get());
-        link.setAppliedWatts(step.get().getWatts());
         EventRecord.Builder planned;
         if (unfinished.isPresent() && canAmend(unfinished.get(), request, nowMillis)) {
-            long endMillis = link.getStepsList().getLast().getEndMillis();
+            long endMillis = link.getOccurrenceEndMillis();
             operation
                     .getAmendEventBuilder()
                     .setEventId(link.getActiveEventId())
@@ -221,16 +269,13 @@ final class EventDispatcher {
                     .setEndMillis(endMillis);
             planned = unfinished.get().toBuilder().setEndMillis(endMillis);
         } else {
-            quoter.prepareCreation(request, operation);
+            prepareCreation(operation, link, request);
             if (operation.hasRefusal()) {
                 return;
             }
             unfinished.ifPresent(
                     record -> operation.getOpenadrChangeBuilder().addCancelledEventIds(record.getEventId()));
-            operation.getCreateEventBuilder().getEventBuilder().addAllReplacedEventIds(link.getEventIdsList());
             CreateEvent creation = operation.getCreateEvent();
-            link.addEventIds(creation.getEvent().getEventId())
-                    .setActiveEventId(creation.getEvent().getEventId());
             if (creation.getCapacityWattsCount() == 0) {
                 // No region answered. The state machine's refusal says so, and a guard would only mislead.
                 return;
@@ -244,7 +289,7 @@ final class EventDispatcher {
         }
     }
 
-    /** Guards the highest remaining step now, since nobody could be asked when it begins. */
+    /** Guards the highest remaining step and the longest occurrence now, since nobody could be asked later. */
     private void applyGuards(
             OperatorRequest.Builder operation, EventRecord.Builder planned, EventLink.Builder link, Program program) {
         long nowMillis = replica.getEpochMillis();
@@ -253,6 +298,12 @@ final class EventDispatcher {
                 .mapToLong(TargetStep::getWatts)
                 .max()
                 .orElse(0));
+        long laterDurationMillis = link.getStepsList().stream()
+                .filter(step -> link.getOccurrenceEndMillis() < step.getStartMillis())
+                .mapToLong(step -> StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step) - step.getStartMillis())
+                .max()
+                .orElse(0);
+        planned.setEndMillis(Math.max(planned.getEndMillis(), planned.getStartMillis() + laterDurationMillis));
         List<String> warnings = EventGuards.findWarnings(planned.build(), quoter.getGuardLimits());
         if (!warnings.isEmpty()) {
             operation.setRefusal(RequestRunner.createRefusal(
@@ -271,17 +322,23 @@ final class EventDispatcher {
                 requireNonNullElse(event.targets(), List.of()),
                 settings.getProgram(program.programName()).scope(),
                 settings.targets());
+        return createRequest(base, link, step, "OpenADR: " + name, scope,
+                priority == null ? EventRequest.DEFAULT_PRIORITY : Math.max(0, HIGHEST_PRIORITY - priority));
+    }
+
+    private static EventRequest createRequest(
+            OpenAdrObject base, EventLink.Builder link, TargetStep step, String name, Scope scope, int priority) {
         return new EventRequest(
                 getDispatchEventId(base.getId(), link.getEventIdsCount() + 1),
-                "OpenADR: " + name,
+                name,
                 scope,
                 RegionViews.toMegawatts(step.getWatts()),
                 Instant.ofEpochMilli(step.getStartMillis()),
-                Instant.ofEpochMilli(link.getStepsList().getLast().getEndMillis()),
+                Instant.ofEpochMilli(link.getOccurrenceEndMillis()),
                 /* durationS= */ null,
                 /* restoreWindowS= */ null,
                 /* rampInS= */ null,
-                priority == null ? EventRequest.DEFAULT_PRIORITY : Math.max(0, HIGHEST_PRIORITY - priority),
+                priority,
                 /* confirm= */ true);
     }
 

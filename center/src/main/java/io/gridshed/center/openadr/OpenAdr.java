@@ -2,6 +2,7 @@ package io.gridshed.center.openadr;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.http.ProblemType;
 import io.gridshed.api.http.Route;
@@ -118,7 +119,8 @@ public final class OpenAdr implements AutoCloseable {
     }
 
     /** Needs no barrier: a step that was computed from an old state is refused. */
-    private void applySteps() {
+    private void applySteps() throws IOException {
+        List<String> failures = new ArrayList<>();
         for (OpenAdrObject event :
                 replica.readState(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
             try {
@@ -129,6 +131,14 @@ public final class OpenAdr implements AutoCloseable {
                 }
                 LOG.debug("A step of eventID={} was refused: {}", event.getId(), e.getMessage());
             }
+            try {
+                dispatcher.scheduleNextOccurrence(event);
+            } catch (ProblemException | InvalidInputException e) {
+                failures.add("eventID=" + event.getId() + ": " + e.getMessage());
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new IOException("Cannot schedule the next occurrence of " + failures);
         }
     }
 

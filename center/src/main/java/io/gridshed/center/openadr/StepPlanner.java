@@ -22,13 +22,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Turns the intervals of an event into contiguous steps of a target. */
+/** Turns the intervals of an event into steps of a target. A contiguous run of steps is an occurrence. */
 final class StepPlanner {
     /** Seven days in steps of five minutes. */
     static final int MAX_STEP_COUNT = 2016;
 
-    /** The lowest target of a dispatch event. It stands in for a zero or a gap between two steps that shed. */
-    static final long MIN_WATTS = 1000;
+    /** The lowest target of a dispatch event. */
+    private static final long MIN_WATTS = 1000;
 
     private static final double MAX_KILOWATTS = 1e9;
     private static final String UNITS = "KW";
@@ -93,7 +93,7 @@ final class StepPlanner {
     }
 
     /**
-     * Returns the steps from the first that sheds to the last; none if every value is zero.
+     * Returns the steps that shed.
      *
      * @param anchorMillis the time for which "now" stands
      * @param dispatchMillis the earliest time from which {@code open_ended_duration} counts
@@ -120,11 +120,10 @@ final class StepPlanner {
             }
             checkStepCount(index + 1);
             if (step.getWatts() > 0) {
-                appendStep(
-                        steps,
+                steps.add(createStep(
                         step.getStartMillis() + offsetMillis,
                         Math.min(endMillis, step.getEndMillis() + offsetMillis),
-                        Math.max(MIN_WATTS, step.getWatts()));
+                        Math.max(MIN_WATTS, step.getWatts())));
             }
         }
     }
@@ -132,6 +131,17 @@ final class StepPlanner {
     /** Returns the step in force at {@code timeMillis} or, before the start, the first. */
     static Optional<TargetStep> findStep(List<TargetStep> steps, long timeMillis) {
         return steps.stream().filter(step -> timeMillis < step.getEndMillis()).findFirst();
+    }
+
+    /** Returns the end of the occurrence that contains {@code step}. */
+    static long findOccurrenceEndMillis(List<TargetStep> steps, TargetStep step) {
+        long endMillis = step.getEndMillis();
+        for (TargetStep next : steps) {
+            if (next.getStartMillis() == endMillis) {
+                endMillis = next.getEndMillis();
+            }
+        }
+        return endMillis;
     }
 
     private long computeRequestedEndMillis(List<TargetStep> cycle) {
@@ -246,13 +256,6 @@ final class StepPlanner {
                                 InvalidInputException.truncateValue(value.toString()),
                                 isPositive ? "" : "-"));
         return Math.round(kilowatts * 1000);
-    }
-
-    private static void appendStep(List<TargetStep> steps, long startMillis, long endMillis, long watts) {
-        if (!steps.isEmpty() && steps.getLast().getEndMillis() < startMillis) {
-            steps.add(createStep(steps.getLast().getEndMillis(), startMillis, MIN_WATTS));
-        }
-        steps.add(createStep(startMillis, endMillis, watts));
     }
 
     private static TargetStep createStep(long startMillis, long endMillis, long watts) {

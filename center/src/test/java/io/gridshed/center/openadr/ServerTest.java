@@ -73,6 +73,52 @@ class ServerTest {
     }
 
     @Test
+    void dispatchesNothingInAGapAndResumesAfterIt() throws IOException {
+        String eventId = createEvent(START, 500, 0, 200, 300, 0, 100);
+        assertThat(center.awaitEvent(eventId, _ -> true).getEndMillis())
+                .isEqualTo(START.plusSeconds(600).toEpochMilli());
+
+        center.failOver();
+        center.advanceMinutes(10);
+
+        EventSpec second = center.awaitEvent(eventId + "-2", _ -> true);
+        assertThat(second.getStartMillis()).isEqualTo(START.plusSeconds(1200).toEpochMilli());
+        assertThat(second.getEndMillis()).isEqualTo(START.plusSeconds(2400).toEpochMilli());
+        assertThat(second.getTargetWatts()).isEqualTo(200_000);
+        assertThat(second.getReplacedEventIdsList()).containsExactly(eventId);
+        center.advanceMinutes(20);
+        center.awaitEvent(second.getEventId(), spec -> spec.getTargetWatts() == 300_000);
+
+        center.services.events().cancelEvent(new Caller("admin", "cancel"), second.getEventId(), CancelRequest.IMMEDIATE);
+        center.advanceMinutes(20);
+        center.awaitRun("steps", "success");
+        assertThat(center.region.events).hasSize(2);
+    }
+
+    @Test
+    void reportsAndRetriesARefusedOccurrence() {
+        String eventId = createEvent(START, 500, 0, 200);
+        center.awaitEvent(eventId, _ -> true);
+        center.region.isSheddingQuotes = true;
+        center.advanceMinutes(10);
+        center.awaitRun("steps", "failure");
+
+        center.region.isSheddingQuotes = false;
+        center.advanceMinutes(1);
+
+        center.awaitEvent(eventId + "-2", spec -> spec.getTargetWatts() == 200_000);
+    }
+
+    @Test
+    void guardsTheDurationOfALaterOccurrence() {
+        var document = createEventDocument(programId, START, 500, 0, 200);
+        document.withObject("/intervals/2/intervalPeriod").put("duration", "PT9H");
+
+        assertThat(center.sendRequest("POST", "/events", document).body().path("detail").asText())
+                .contains("9.0 hours");
+    }
+
+    @Test
     void answersNoPendingCancelAsASuccess() throws IOException {
         String eventId = createEvent(NOW, 500);
         String path = "/events/" + eventId;

@@ -35,9 +35,9 @@ class StepPlannerTest {
     }
 
     @Test
-    void trimsOuterZerosAndHoldsTheMinimumInInnerOnes() {
+    void plansNoStepForAZero() {
         assertThat(planSteps(createEventDocument("p", START, 0, 5, 0, 7, 0)))
-                .containsExactly("10-20:5", "20-30:1", "30-40:7");
+                .containsExactly("10-20:5", "30-40:7");
         assertThat(planSteps(createEventDocument("p", START, 0, 0))).isEmpty();
     }
 
@@ -49,7 +49,7 @@ class StepPlannerTest {
                 .put("start", "2030-07-01T07:30:00-05:00")
                 .put("duration", "PT1H");
 
-        assertThat(planSteps(event)).containsExactly("0-5:5", "5-10:6", "10-30:1", "30-90:9");
+        assertThat(planSteps(event)).containsExactly("0-5:5", "5-10:6", "30-90:9");
     }
 
     @Test
