@@ -3,6 +3,7 @@ package io.gridshed.api.cluster;
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.api.config.NodeConfig;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.http.NodeInfo;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.node.LogKind;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -45,9 +47,13 @@ public final class ClusterMonitor implements AutoCloseable {
         List<CompletableFuture<Optional<NodeInfo>>> answers = nodeIds.stream()
                 .map(id -> CompletableFuture.supplyAsync(() -> findNode(id), Thread::startVirtualThread))
                 .toList();
-        return answers.stream()
+        try {
+            return answers.stream()
                 .flatMap(answer -> answer.join().stream())
                 .collect(Collectors.toMap(NodeInfo::nodeId, node -> node));
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     /**
@@ -91,7 +97,12 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private Optional<NodeInfo> findNode(String nodeId) {
         try {
-            return Optional.of(Objects.requireNonNull(clients.get(nodeId)).getNode());
+            NodeInfo node = Objects.requireNonNull(clients.get(nodeId)).getNode();
+            if (!node.nodeId().equals(nodeId)) {
+                throw new InvalidInputException("cluster.yaml: node %s answers at %s, the address of node %s; correct public_host or base_port"
+                        .formatted(node.nodeId(), config.getNode(nodeId).getOperatorUri(), nodeId));
+            }
+            return Optional.of(node);
         } catch (ProblemException e) {
             if (e.getProblem().status() < 500) {
                 throw e;

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.Page;
 import io.gridshed.api.http.PageRequest;
 import io.gridshed.api.operator.ApiRequest;
@@ -106,6 +107,22 @@ class OperatorEndToEndTest {
                 .toList();
 
         assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[{ ]"));
+    }
+
+    @Test
+    void namesANodeThatAnswersAtTheAddressOfAnother() throws IOException {
+        ClusterConfig config = cluster.directory.readConfig();
+        JsonNode edited = Mappers.YAML.valueToTree(config);
+        edited.withObject("/nodes/1").set("base_port", edited.at("/nodes/0/base_port"));
+        try {
+            Mappers.YAML.writeValue(cluster.directory.configFile().toFile(), edited);
+            Output output = cluster.runCli("cluster status");
+
+            assertThat(output.exitStatus()).isEqualTo(2);
+            assertThat(output.err()).contains("node center-1 answers at").hasLineCount(1);
+        } finally {
+            cluster.directory.writeConfig(config);
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,11 +48,20 @@ public final class SharedSockets implements Closeable {
         void receiveDatagram(ServerPort source, byte[] array, int length);
     }
 
-    /** @param server any node; it selects the address family, and whether to bind to loopback alone */
-    public SharedSockets(int socketCount, NodeAddress server) throws IOException {
-        InetAddress serverAddress = InetAddress.getByName(server.host());
-        var family = serverAddress instanceof Inet4Address ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6;
-        var localAddress = serverAddress.isLoopbackAddress() ? new InetSocketAddress(serverAddress, 0) : null;
+    /**
+     * @param serverHosts at least one. If any has an IPv6 address, the sockets are dual-stack. If all are loopback
+     *     addresses of one family, the sockets bind to loopback alone.
+     */
+    public SharedSockets(int socketCount, Collection<String> serverHosts) throws IOException {
+        List<InetAddress> addresses = new ArrayList<>();
+        for (String host : serverHosts) {
+            addresses.add(InetAddress.getByName(host));
+        }
+        long ipv4Count = addresses.stream().filter(Inet4Address.class::isInstance).count();
+        var family = ipv4Count == addresses.size() ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6;
+        boolean isLoopback = (ipv4Count == 0 || ipv4Count == addresses.size())
+                && addresses.stream().allMatch(InetAddress::isLoopbackAddress);
+        var localAddress = isLoopback ? new InetSocketAddress(addresses.getFirst(), 0) : null;
         for (int index = 0; index < socketCount; index++) {
             DatagramChannel channel = DatagramChannel.open(family);
             channels.add(channel);

@@ -3,6 +3,7 @@ package io.gridshed.simulator.fleet.population;
 import io.gridshed.api.csv.CsvReader;
 import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class FleetCredentials {
     private static final List<String> COLUMNS = List.of("device_id", "key", "bootstrap_nodes");
 
     private final @Nullable DeviceCredentials[] credentialsByDevice;
+    private final Map<String, NodeList> nodeLists = new HashMap<>();
 
     private FleetCredentials(int deviceCount) {
         credentialsByDevice = new DeviceCredentials[deviceCount];
@@ -28,7 +30,6 @@ public final class FleetCredentials {
     public static FleetCredentials readFile(Path file, Population population, IntPredicate isRequired)
             throws IOException {
         var credentials = new FleetCredentials(population.getDeviceCount());
-        Map<String, NodeList> nodeLists = new HashMap<>();
         try (CsvReader reader = CsvReader.openReader(file, COLUMNS)) {
             CsvReader.Column deviceId = reader.getColumn("device_id");
             CsvReader.Column key = reader.getColumn("key");
@@ -45,7 +46,7 @@ public final class FleetCredentials {
                     credentials.credentialsByDevice[device] = new DeviceCredentials(
                             deviceId.getText(),
                             HexFormat.of().parseHex(key.getText()),
-                            nodeLists.computeIfAbsent(nodes.getText(), NodeList::parseNodes));
+                            credentials.nodeLists.computeIfAbsent(nodes.getText(), NodeList::parseNodes));
                 } catch (IllegalArgumentException e) {
                     throw reader.createError("invalid key or bootstrap_nodes: " + e.getMessage());
                 }
@@ -58,6 +59,11 @@ public final class FleetCredentials {
             }
         }
         return credentials;
+    }
+
+    /** Returns the hosts of all bootstrap nodes. */
+    public List<String> listHosts() {
+        return nodeLists.values().stream().flatMap(list -> list.getNodes().stream()).map(NodeAddress::host).distinct().sorted().toList();
     }
 
     public DeviceCredentials getCredentials(int device) {

@@ -67,12 +67,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         var log = new GroupLog(blueprint.options().history(), groupNumber);
         sockets = new SharedSockets(
                 Math.max(MIN_SOCKET_COUNT, deviceNumbers.length / DEVICES_PER_SOCKET),
-                blueprint
-                        .credentials()
-                        .getCredentials(deviceNumbers[0])
-                        .bootstrapNodes()
-                        .getNodes()
-                        .getFirst());
+                blueprint.credentials().listHosts());
         context = new GroupContext(
                 loop,
                 new DeadlineWheel(deviceNumbers.length, loop.getNextTick()),
