@@ -23,7 +23,7 @@ public final class Timestamps {
     private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\d{1,2}[/-]\\d{1,2}[/-]\\d{2,4}\\b.*");
     private static final List<DateTimeFormatter> FORMATS = Stream.of(
                     "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
-            .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", " a")))
+            .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", "[ ]a")))
             .toList();
 
     private Timestamps() {}
@@ -75,7 +75,7 @@ public final class Timestamps {
         }
         if (zone == null) {
             throw new IllegalArgumentException(
-                    "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone");
+                    "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone, as in --time-zone America/Chicago");
         }
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
         if (offsets.isEmpty()) {

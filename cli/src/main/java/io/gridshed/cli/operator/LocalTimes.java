@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * are never used.
  */
 public final class LocalTimes {
-    private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)\\d{1,2}:\\d\\d(:\\d\\d)?( [ap]m)?");
+    private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)\\d{1,2}:\\d\\d(:\\d\\d)?( ?[ap]m)?");
     private static final Pattern TIME_WITH_OFFSET = Pattern.compile("(?i).*:\\d\\d.*(Z|UTC|[+-][\\d:]+)");
     private static final Pattern UTC_TIME = Pattern.compile("(?<==)\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:[\\d.]+Z");
 

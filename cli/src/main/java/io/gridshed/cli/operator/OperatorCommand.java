@@ -3,6 +3,7 @@ package io.gridshed.cli.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.api.console.Session;
+import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.api.format.Mappers;
 import io.gridshed.api.http.ProblemException;
 import io.gridshed.api.operator.ApiRequest;
@@ -39,17 +40,25 @@ public abstract class OperatorCommand implements Callable<Integer> {
         try (OperatorClient client = connection.createClient()) {
             times = new LocalTimes(
                     () -> client.sendRequest(ApiRequest.createRequest("GET", "/v1/session"), Session.class));
+            return runAndReportProblem(client);
+        } finally {
+            getOut().flush();
+            getErr().flush();
+        }
+    }
+
+    private int runAndReportProblem(OperatorClient client) throws IOException {
+        try {
             return runCommand(client);
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(getTimes().localizeMessage(requireNonNull(e.getMessage())), e);
         } catch (ProblemException e) {
-            getErr().println("gridshed: " + e.getMessage());
+            getErr().println("gridshed: " + getTimes().localizeMessage(requireNonNull(e.getMessage())));
             return switch (e.getProblem().status()) {
                 case 400, 404, 413, 422 -> ExitStatus.INVALID_INPUT;
                 case 503, 504 -> ExitStatus.PENDING;
                 default -> ExitStatus.FAILURE;
             };
-        } finally {
-            getOut().flush();
-            getErr().flush();
         }
     }
 

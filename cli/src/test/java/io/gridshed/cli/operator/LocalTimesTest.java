@@ -28,6 +28,8 @@ class LocalTimesTest {
                 .isEqualTo("2026-07-02T00:40:00Z");
         assertThat(times.selectRegions(List.of("west")).parseTime("--start", "7:40 pm"))
                 .isEqualTo("2026-07-02T01:40:00Z");
+        assertThat(times.selectRegions(List.of("west")).parseTime("--start", "7:40pm"))
+                .isEqualTo("2026-07-02T01:40:00Z");
     }
 
     @Test
