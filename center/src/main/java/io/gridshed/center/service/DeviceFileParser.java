@@ -115,6 +115,8 @@ final class DeviceFileParser {
         reader.checkNoNearMiss(
                 "comfort_min", "comfort(?!.*max)|reserve|min.*(temp|soc|charge|setpoint)|(temp|soc|setpoint).*min");
         reader.checkNoNearMiss("comfort_max", "comfort|max.*(temp|soc|setpoint)|(temp|soc|setpoint).*max");
+        reader.checkNoNearMiss("meter_min_kw", "^metermin|exportlimit");
+        reader.checkNoNearMiss("meter_max_kw", "^metermax|importlimit");
         reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
     }
 
@@ -126,7 +128,7 @@ final class DeviceFileParser {
         int index = directory.findDeviceIndex(id);
         if (index == DeviceIdTable.NOT_FOUND) {
             deviceIdSpellings.addId(id);
-            return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id)), Change.NEW);
+            return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)), Change.NEW);
         }
         DeviceRecord enrolled = directory.getRecord(index);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());

@@ -38,6 +38,9 @@ final class MeteringColumns {
         if (maximumKw.isPresent()) {
             device.setMeterImportLimitWatts(maximumKw.isEmpty() ? 0 : parseImportLimitWatts());
         }
+        if ((minimumKw.isPresent() && !minimumKw.isEmpty()) || (maximumKw.isPresent() && !maximumKw.isEmpty())) {
+            device.setIsMeterRangeKnown(true);
+        }
     }
 
     private MeteringKind parseKind() {

@@ -33,7 +33,7 @@ class DeviceFileParserTest {
                         .setDeviceType(DeviceType.WATER_HEATER.ordinal())
                         .setRatedWatts(4500)
                         .setFeeder("F-1")
-                        .setComfortMinimumTenths(455)
+                        .setComfortMinimumTenths(455).setIsMeterRangeKnown(true)
                         .build());
     }
 
@@ -76,6 +76,7 @@ class DeviceFileParserTest {
                 "progam # summer # line 1: the column 'progam' would be ignored; rename it to program",
                 "Comfort Min (F) # 40 # line 1: the column 'Comfort Min (F)' would be ignored; rename it to comfort_min",
                 "Max Temp # 28 # line 1: the column 'Max Temp' would be ignored; rename it to comfort_max",
+                "Meter Min (W) # -8000 # line 1: the column 'Meter Min (W)' would be ignored; rename it to meter_min_kw",
                 "Medical Baseline # Y # line 2: Medical Baseline='Y' would be dropped",
                 "Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"
             })

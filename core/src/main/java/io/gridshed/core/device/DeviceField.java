@@ -29,5 +29,7 @@ public enum DeviceField {
     METER_EXPORT_LIMIT_WATTS,
     METER_IMPORT_LIMIT_WATTS,
     /** What {@link #LAST_RELEASE_SECONDS} returns to if the usage of a scheduled event is waived. */
-    PREVIOUS_RELEASE_SECONDS
+    PREVIOUS_RELEASE_SECONDS,
+    /** 1 or 0. */
+    IS_METER_RANGE_KNOWN
 }

@@ -57,6 +57,9 @@ public interface DeviceRegistry {
     /** Returns the age that the device's reported power may reach, or 0 if it is current in every sync. */
     int getRefreshSeconds(int deviceIndex);
 
+    /** Returns false for a device that was enrolled before devices had ranges, and has been given none since. */
+    boolean isMeterRangeKnown(int deviceIndex);
+
     MeterRange getMeterRange(int deviceIndex);
 
     String getHomeId(int deviceIndex);

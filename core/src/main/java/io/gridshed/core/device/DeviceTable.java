@@ -145,7 +145,7 @@ public final class DeviceTable {
         return writer.get();
     }
 
-    /** Writes the record's fields. The key generation is only raised. */
+    /** Writes the record's fields. The key generation is only raised, and a known meter range stays known. */
     public void setRecord(int deviceIndex, DeviceRecord device) {
         setValue(DeviceField.DEVICE_TYPE, deviceIndex, device.getDeviceType());
         setValue(DeviceField.RATED_WATTS, deviceIndex, device.getRatedWatts());
@@ -153,6 +153,7 @@ public final class DeviceTable {
         setValue(DeviceField.REFRESH_SECONDS, deviceIndex, device.getRefreshSeconds());
         setValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex, device.getMeterExportLimitWatts());
         setValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex, device.getMeterImportLimitWatts());
+        raiseValue(DeviceField.IS_METER_RANGE_KNOWN, deviceIndex, device.getIsMeterRangeKnown() ? 1 : 0);
         setName(DeviceField.HOME, deviceIndex, device.getHomeId());
         setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
         setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());

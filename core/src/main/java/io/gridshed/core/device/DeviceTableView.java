@@ -112,7 +112,15 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public boolean isMeterRangeKnown(int deviceIndex) {
+        return getValue(DeviceField.IS_METER_RANGE_KNOWN, deviceIndex) != 0;
+    }
+
+    @Override
     public MeterRange getMeterRange(int deviceIndex) {
+        if (!isMeterRangeKnown(deviceIndex)) {
+            return UnknownRangeLimits.DEFAULT.computeRange(getRatedWatts(deviceIndex));
+        }
         return MeterRange.resolveRange(
                 getDeviceType(deviceIndex),
                 getRatedWatts(deviceIndex),
@@ -182,6 +190,7 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))
                 .setRefreshSeconds(getRefreshSeconds(deviceIndex))
                 .setMeterExportLimitWatts(getValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex))
+                .setIsMeterRangeKnown(isMeterRangeKnown(deviceIndex))
                 .setMeterImportLimitWatts(getValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex))
                 .build();
     }

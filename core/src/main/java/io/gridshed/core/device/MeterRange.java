@@ -27,6 +27,9 @@ public record MeterRange(int minimumWatts, int maximumWatts) {
     }
 
     public static MeterRange fromRecord(DeviceRecord device) {
+        if (!device.getIsMeterRangeKnown()) {
+            return UnknownRangeLimits.DEFAULT.computeRange(device.getRatedWatts());
+        }
         return resolveRange(
                 DeviceType.ALL.get(device.getDeviceType()),
                 device.getRatedWatts(),

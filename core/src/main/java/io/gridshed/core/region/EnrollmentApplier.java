@@ -209,6 +209,7 @@ final class EnrollmentApplier {
                 .clearRefreshSeconds()
                 .clearMeterExportLimitWatts()
                 .clearMeterImportLimitWatts()
+                .clearIsMeterRangeKnown()
                 .build();
     }
 }

@@ -28,7 +28,7 @@ class DeviceReportsTest {
     void clampsPowerToTheEnrolledRange(DeviceType type, int exportLimit, int importLimit, int reported, int expected) {
         var device = DeviceRecord.newBuilder()
                 .setDeviceType(type.ordinal())
-                .setMeterExportLimitWatts(exportLimit)
+                .setIsMeterRangeKnown(true).setMeterExportLimitWatts(exportLimit)
                 .setMeterImportLimitWatts(importLimit);
 
         assertThat(createReports(device, reported, 0).getMeasurement(0))

@@ -49,7 +49,7 @@ final class PlannerFixture {
         var enrollment = EnrollDevices.newBuilder();
         for (int deviceIndex = firstIndex; deviceIndex < firstIndex + deviceCount; deviceIndex++) {
             var device =
-                    DeviceRecord.newBuilder().setDeviceId("d" + deviceIndex).setRatedWatts(RATED_WATTS);
+                    DeviceRecord.newBuilder().setIsMeterRangeKnown(true).setDeviceId("d" + deviceIndex).setRatedWatts(RATED_WATTS);
             customizeDevice.accept(device, deviceIndex);
             enrollment.addDevices(device);
         }

@@ -2,15 +2,19 @@ package io.gridshed.region.readings;
 
 import io.gridshed.api.config.ClusterConfig;
 import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.device.UnknownRangeLimits;
 
 /**
  * The section {@code settings.readings} of {@code cluster.yaml}.
  *
  * @param retentionDays how long raw readings are kept, unless a published result depends on them
+ * @param maxRatedPowerFactor with {@code alwaysPossibleKw}, the {@link UnknownRangeLimits} of readings
  */
-public record ReadingSettings(int retentionDays) {
+public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, double alwaysPossibleKw) {
     /** Markets accept corrected meter data for up to 70 business days. */
-    public static final ReadingSettings DEFAULT = new ReadingSettings(100);
+    public static final ReadingSettings DEFAULT = new ReadingSettings(100, UnknownRangeLimits.DEFAULT.maxRatedPowerFactor(), UnknownRangeLimits.DEFAULT.alwaysPossibleKw());
 
     /** Devices buffer two days of readings, and a result becomes final only after that. */
     private static final int MIN_RETENTION_DAYS = 3;
@@ -19,6 +23,17 @@ public record ReadingSettings(int retentionDays) {
         if (retentionDays < MIN_RETENTION_DAYS) {
             throw new InvalidInputException("retention_days=" + retentionDays + " is below " + MIN_RETENTION_DAYS);
         }
+        if (!(maxRatedPowerFactor >= 1) || !(alwaysPossibleKw >= 0)) {
+            throw new InvalidInputException("max_rated_power_factor=" + maxRatedPowerFactor
+                    + " must be at least 1, and always_possible_kw=" + alwaysPossibleKw + " at least 0");
+        }
+    }
+
+    /** Returns the range outside which a reading of the device is impossible. */
+    MeterRange resolveRange(DeviceRegistry registry, int deviceIndex) {
+        return registry.isMeterRangeKnown(deviceIndex)
+                ? registry.getMeterRange(deviceIndex)
+                : new UnknownRangeLimits(maxRatedPowerFactor, alwaysPossibleKw).computeRange(registry.getRatedWatts(deviceIndex));
     }
 
     public static ReadingSettings fromConfig(ClusterConfig config) {

@@ -17,10 +17,11 @@ record UploadPipeline(OwnerRoutingSink routingSink, ReadingValidator validator, 
             LongSupplier outboxSizeBytes,
             TaskRunner tasks) {
         DeviceRegistry registry = control.getState().getRegistry();
+        ReadingSettings settings = ReadingSettings.fromConfig(context.config());
         var validator = new ReadingValidator(
                 new ReadingGrid(context.config().readingIntervalS()),
-                ReadingSettings.fromConfig(context.config()),
-                registry::getMeterRange,
+                settings,
+                deviceIndex -> settings.resolveRange(registry, deviceIndex),
                 control::getRegionTimeMillis);
         var localSink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
         tasks.repeatTask("readings-commit", LogReadingSink.COMMIT_INTERVAL, localSink::startCommitInterval);

@@ -152,6 +152,7 @@ public final class ApplianceModel {
                 .setRatedWatts(enrolledWatts)
                 .setMeteringKind(metering.kind().ordinal())
                 .setRefreshSeconds(metering.refreshS())
+                .setIsMeterRangeKnown(true)
                 .setMeterExportLimitWatts(exportWatts > -defaultRange.minimumWatts() ? exportWatts : 0)
                 .setMeterImportLimitWatts(importWatts > defaultRange.maximumWatts() ? importWatts : 0);
     }
