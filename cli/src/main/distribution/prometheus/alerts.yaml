@@ -151,6 +151,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses readings."
           runbook: readings-are-refused
+      - alert: GridshedMetersDisqualified
+        # Every large fleet has some faulty meters.
+        expr: gridshed_meters_disqualified > 0.02 * gridshed_meters_enrolled
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events leave out {{ $value }} devices in the region of {{ $labels.instance }} because of their meters."
+          runbook: meters-are-disqualified
       - alert: GridshedBackgroundTaskFailing
         expr: increase(gridshed_task_failures_total[10m]) > 0
         labels: {severity: critical}

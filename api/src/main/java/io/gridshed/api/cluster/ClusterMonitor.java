@@ -49,8 +49,8 @@ public final class ClusterMonitor implements AutoCloseable {
                 .toList();
         try {
             return answers.stream()
-                .flatMap(answer -> answer.join().stream())
-                .collect(Collectors.toMap(NodeInfo::nodeId, node -> node));
+                    .flatMap(answer -> answer.join().stream())
+                    .collect(Collectors.toMap(NodeInfo::nodeId, node -> node));
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
@@ -99,8 +99,9 @@ public final class ClusterMonitor implements AutoCloseable {
         try {
             NodeInfo node = Objects.requireNonNull(clients.get(nodeId)).getNode();
             if (!node.nodeId().equals(nodeId)) {
-                throw new InvalidInputException("cluster.yaml: node %s answers at %s, the address of node %s; correct public_host or base_port"
-                        .formatted(node.nodeId(), config.getNode(nodeId).getOperatorUri(), nodeId));
+                throw new InvalidInputException(
+                        "cluster.yaml: node %s answers at %s, the address of node %s; correct public_host or base_port"
+                                .formatted(node.nodeId(), config.getNode(nodeId).getOperatorUri(), nodeId));
             }
             return Optional.of(node);
         } catch (ProblemException e) {

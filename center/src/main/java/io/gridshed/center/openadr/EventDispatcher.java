@@ -149,16 +149,15 @@ final class EventDispatcher {
         String key = "openadr-occurrence-%s-%d-%d"
                 .formatted(base.getId(), base.getChangeCount(), replica.getEpochMillis() / OCCURRENCE_RETRY_MILLIS);
         store.commitRequest(
-                new Caller(base.getClientId(), key),
-                "resume_event",
-                ImmutableMap.of("id", base.getId()),
-                operation -> {
+                new Caller(base.getClientId(), key), "resume_event", ImmutableMap.of("id", base.getId()), operation -> {
                     OpenAdrObject.Builder object = ObjectStore.createSuccessor(base);
                     EventLink.Builder link = object.getLinkBuilder();
                     selectStep(link, step);
                     Scope scope = RegionViews.describeScope(previous.getNamedRegionsList(), previous.getScope());
                     prepareCreation(
-                            operation, link, createRequest(base, link, step, previous.getName(), scope, previous.getPriority()));
+                            operation,
+                            link,
+                            createRequest(base, link, step, previous.getName(), scope, previous.getPriority()));
                     operation.getOpenadrChangeBuilder().setObject(object);
                 });
     }
@@ -300,7 +299,8 @@ final class EventDispatcher {
                 .orElse(0));
         long laterDurationMillis = link.getStepsList().stream()
                 .filter(step -> link.getOccurrenceEndMillis() < step.getStartMillis())
-                .mapToLong(step -> StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step) - step.getStartMillis())
+                .mapToLong(
+                        step -> StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step) - step.getStartMillis())
                 .max()
                 .orElse(0);
         planned.setEndMillis(Math.max(planned.getEndMillis(), planned.getStartMillis() + laterDurationMillis));
@@ -322,7 +322,12 @@ final class EventDispatcher {
                 requireNonNullElse(event.targets(), List.of()),
                 settings.getProgram(program.programName()).scope(),
                 settings.targets());
-        return createRequest(base, link, step, "OpenADR: " + name, scope,
+        return createRequest(
+                base,
+                link,
+                step,
+                "OpenADR: " + name,
+                scope,
                 priority == null ? EventRequest.DEFAULT_PRIORITY : Math.max(0, HIGHEST_PRIORITY - priority));
     }
 

@@ -128,7 +128,10 @@ final class DeviceFileParser {
         int index = directory.findDeviceIndex(id);
         if (index == DeviceIdTable.NOT_FOUND) {
             deviceIdSpellings.addId(id);
-            return new Row(regionName, parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)), Change.NEW);
+            return new Row(
+                    regionName,
+                    parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)),
+                    Change.NEW);
         }
         DeviceRecord enrolled = directory.getRecord(index);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());

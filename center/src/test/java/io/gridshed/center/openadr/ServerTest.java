@@ -89,7 +89,9 @@ class ServerTest {
         center.advanceMinutes(20);
         center.awaitEvent(second.getEventId(), spec -> spec.getTargetWatts() == 300_000);
 
-        center.services.events().cancelEvent(new Caller("admin", "cancel"), second.getEventId(), CancelRequest.IMMEDIATE);
+        center.services
+                .events()
+                .cancelEvent(new Caller("admin", "cancel"), second.getEventId(), CancelRequest.IMMEDIATE);
         center.advanceMinutes(20);
         center.awaitRun("steps", "success");
         assertThat(center.region.events).hasSize(2);
@@ -114,7 +116,10 @@ class ServerTest {
         var document = createEventDocument(programId, START, 500, 0, 200);
         document.withObject("/intervals/2/intervalPeriod").put("duration", "PT9H");
 
-        assertThat(center.sendRequest("POST", "/events", document).body().path("detail").asText())
+        assertThat(center.sendRequest("POST", "/events", document)
+                        .body()
+                        .path("detail")
+                        .asText())
                 .contains("9.0 hours");
     }
 

@@ -36,8 +36,7 @@ class StepPlannerTest {
 
     @Test
     void plansNoStepForAZero() {
-        assertThat(planSteps(createEventDocument("p", START, 0, 5, 0, 7, 0)))
-                .containsExactly("10-20:5", "30-40:7");
+        assertThat(planSteps(createEventDocument("p", START, 0, 5, 0, 7, 0))).containsExactly("10-20:5", "30-40:7");
         assertThat(planSteps(createEventDocument("p", START, 0, 0))).isEmpty();
     }
 

@@ -33,7 +33,8 @@ class DeviceFileParserTest {
                         .setDeviceType(DeviceType.WATER_HEATER.ordinal())
                         .setRatedWatts(4500)
                         .setFeeder("F-1")
-                        .setComfortMinimumTenths(455).setIsMeterRangeKnown(true)
+                        .setComfortMinimumTenths(455)
+                        .setIsMeterRangeKnown(true)
                         .build());
     }
 

@@ -20,7 +20,8 @@ class MeteringColumnsTest {
     private static final String HEADER = "device_id,metering,refresh_s,meter_min_kw,meter_max_kw\n";
     private static final DeviceRecord BATTERY = DeviceRecord.newBuilder()
             .setDeviceType(DeviceType.BATTERY.ordinal())
-            .setRatedWatts(5000).setIsMeterRangeKnown(true)
+            .setRatedWatts(5000)
+            .setIsMeterRangeKnown(true)
             .build();
 
     @Test
@@ -38,7 +39,8 @@ class MeteringColumnsTest {
     void keepsTheRangeOfTheFirstReleaseUntilARowGivesABound() throws IOException {
         DeviceRecord released = DeviceRecord.newBuilder().setRatedWatts(3000).build();
 
-        assertThat(MeterRange.fromRecord(parseRow(released, HEADER + "d,metered,0,,"))).isEqualTo(new MeterRange(-24_000, 24_000));
+        assertThat(MeterRange.fromRecord(parseRow(released, HEADER + "d,metered,0,,")))
+                .isEqualTo(new MeterRange(-24_000, 24_000));
         assertThat(MeterRange.fromRecord(parseRow(released, HEADER + "d,,,0,"))).isEqualTo(new MeterRange(0, 6000));
     }
 

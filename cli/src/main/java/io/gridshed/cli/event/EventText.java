@@ -34,7 +34,9 @@ final class EventText {
                 .addField("End", preview.end())
                 .addField("Hard end", preview.hardEnd())
                 .addField("UNREACHABLE", preview.unreachableRegions())
-                .addField("Needs --confirm", preview.warnings().stream().map(times::localizeMessage).toList())
+                .addField(
+                        "Needs --confirm",
+                        preview.warnings().stream().map(times::localizeMessage).toList())
                 .printTable(out, times);
         out.println();
         var table = new TextTable(

@@ -289,7 +289,8 @@ class HomesEndToEndTest {
         assertThat(cluster.runCli("event preview --target-mw 1 --duration 2h --start", start)
                         .out())
                 .containsPattern("-0[56]:00 is \\d+ minutes in the past");
-        assertThat(cluster.runCli("event create --target-mw 1 --start 2090-07-01T23:50 --end 00:30").err())
+        assertThat(cluster.runCli("event create --target-mw 1 --start 2090-07-01T23:50 --end 00:30")
+                        .err())
                 .contains("end=2090-07-01T00:30:00-05:00 must be after start=2090-07-01T23:50:00-05:00");
         cluster.runForJson("event create --target-mw 1 --duration 2h --confirm --start", start);
     }

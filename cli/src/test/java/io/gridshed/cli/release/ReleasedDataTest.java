@@ -87,7 +87,9 @@ class ReleasedDataTest {
         Path readings = Files.writeString(
                 directory.resolve("solar.csv"),
                 "device_id,interval_start,interval_seconds,energy_wh\nearly-1,%s,10,-100\n"
-                        .formatted(fixture.getStopTime().truncatedTo(ChronoUnit.MINUTES).minusSeconds(10)));
+                        .formatted(fixture.getStopTime()
+                                .truncatedTo(ChronoUnit.MINUTES)
+                                .minusSeconds(10)));
 
         try (var cluster = fixture.startCluster()) {
             Output output = cluster.runCli("readings import", readings);

@@ -7,7 +7,8 @@ public record UnknownRangeLimits(double maxRatedPowerFactor, double alwaysPossib
 
     public MeterRange computeRange(int ratedWatts) {
         // Half of the range of an int leaves room for the tolerance that MeterRange adds.
-        int watts = (int) Math.min(Integer.MAX_VALUE / 2.0, Math.max(maxRatedPowerFactor * ratedWatts, alwaysPossibleKw * 1000));
+        int watts = (int)
+                Math.min(Integer.MAX_VALUE / 2.0, Math.max(maxRatedPowerFactor * ratedWatts, alwaysPossibleKw * 1000));
         return new MeterRange(-watts, watts);
     }
 }

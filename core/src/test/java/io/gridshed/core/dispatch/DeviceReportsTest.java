@@ -28,7 +28,8 @@ class DeviceReportsTest {
     void clampsPowerToTheEnrolledRange(DeviceType type, int exportLimit, int importLimit, int reported, int expected) {
         var device = DeviceRecord.newBuilder()
                 .setDeviceType(type.ordinal())
-                .setIsMeterRangeKnown(true).setMeterExportLimitWatts(exportLimit)
+                .setIsMeterRangeKnown(true)
+                .setMeterExportLimitWatts(exportLimit)
                 .setMeterImportLimitWatts(importLimit);
 
         assertThat(createReports(device, reported, 0).getMeasurement(0))

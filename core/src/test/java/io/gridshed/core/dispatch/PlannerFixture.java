@@ -48,8 +48,10 @@ final class PlannerFixture {
         int firstIndex = state.getRegistry().getDeviceCount();
         var enrollment = EnrollDevices.newBuilder();
         for (int deviceIndex = firstIndex; deviceIndex < firstIndex + deviceCount; deviceIndex++) {
-            var device =
-                    DeviceRecord.newBuilder().setIsMeterRangeKnown(true).setDeviceId("d" + deviceIndex).setRatedWatts(RATED_WATTS);
+            var device = DeviceRecord.newBuilder()
+                    .setIsMeterRangeKnown(true)
+                    .setDeviceId("d" + deviceIndex)
+                    .setRatedWatts(RATED_WATTS);
             customizeDevice.accept(device, deviceIndex);
             enrollment.addDevices(device);
         }

@@ -116,7 +116,8 @@ class MeterSurveyorTest implements ReadingSource {
                     deviceIndex,
                     DeviceRecord.newBuilder()
                             .setDeviceType(type.ordinal())
-                            .setRatedWatts(4000).setIsMeterRangeKnown(true)
+                            .setRatedWatts(4000)
+                            .setIsMeterRangeKnown(true)
                             .build());
             table.setValue(DeviceField.IS_OWNED, deviceIndex, 1);
             histories.add(IntStream.range(0, historyHours).map(wattHoursByHour).toArray());

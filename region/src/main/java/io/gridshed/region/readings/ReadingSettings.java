@@ -14,7 +14,8 @@ import io.gridshed.core.device.UnknownRangeLimits;
  */
 public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, double alwaysPossibleKw) {
     /** Markets accept corrected meter data for up to 70 business days. */
-    public static final ReadingSettings DEFAULT = new ReadingSettings(100, UnknownRangeLimits.DEFAULT.maxRatedPowerFactor(), UnknownRangeLimits.DEFAULT.alwaysPossibleKw());
+    public static final ReadingSettings DEFAULT = new ReadingSettings(
+            100, UnknownRangeLimits.DEFAULT.maxRatedPowerFactor(), UnknownRangeLimits.DEFAULT.alwaysPossibleKw());
 
     /** Devices buffer two days of readings, and a result becomes final only after that. */
     private static final int MIN_RETENTION_DAYS = 3;
@@ -33,7 +34,8 @@ public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, dou
     MeterRange resolveRange(DeviceRegistry registry, int deviceIndex) {
         return registry.isMeterRangeKnown(deviceIndex)
                 ? registry.getMeterRange(deviceIndex)
-                : new UnknownRangeLimits(maxRatedPowerFactor, alwaysPossibleKw).computeRange(registry.getRatedWatts(deviceIndex));
+                : new UnknownRangeLimits(maxRatedPowerFactor, alwaysPossibleKw)
+                        .computeRange(registry.getRatedWatts(deviceIndex));
     }
 
     public static ReadingSettings fromConfig(ClusterConfig config) {

@@ -57,7 +57,8 @@ public final class SharedSockets implements Closeable {
         for (String host : serverHosts) {
             addresses.add(InetAddress.getByName(host));
         }
-        long ipv4Count = addresses.stream().filter(Inet4Address.class::isInstance).count();
+        long ipv4Count =
+                addresses.stream().filter(Inet4Address.class::isInstance).count();
         var family = ipv4Count == addresses.size() ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6;
         boolean isLoopback = (ipv4Count == 0 || ipv4Count == addresses.size())
                 && addresses.stream().allMatch(InetAddress::isLoopbackAddress);

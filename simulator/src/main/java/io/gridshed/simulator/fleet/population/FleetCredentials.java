@@ -63,7 +63,12 @@ public final class FleetCredentials {
 
     /** Returns the hosts of all bootstrap nodes. */
     public List<String> listHosts() {
-        return nodeLists.values().stream().flatMap(list -> list.getNodes().stream()).map(NodeAddress::host).distinct().sorted().toList();
+        return nodeLists.values().stream()
+                .flatMap(list -> list.getNodes().stream())
+                .map(NodeAddress::host)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public DeviceCredentials getCredentials(int device) {
