@@ -46,7 +46,11 @@ its exemptions, and after the repair of its clocks stayed 2 h ahead, because log
 On real processes, with one region 300 s behind and another 2 h ahead, all three sites disagreed and neither cell served. When the second was repaired, it and the center outvoted
 the first. No curtailment overran (0 of 10), and no exemption ended (0 of 15).
 
+Offsets of hours hid what larger ones do. We had assumed that the reset undoes everything, but with clocks a year ahead a cut-off cell applied retention
+to all its unpinned readings and told devices to discard their buffers as expired. Both now wait for another site's confirmation, which costs only disk space. The reset also left
+the release times of curtailed devices in the future, so a minimum rest excluded them for that year. It now lowers them.
+
 ## Known limits
 
-- A cell that starts with wrong clocks and reaches no other site cannot notice.
+- A cell that starts with wrong clocks and reaches no other site cannot notice. If that time is past a program's next season start, the season counts restart early, and a reset does not restore them.
 - The voter count comes from the configuration at start, not from the log's membership.

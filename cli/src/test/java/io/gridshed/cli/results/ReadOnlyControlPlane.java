@@ -9,6 +9,11 @@ import java.util.concurrent.CompletableFuture;
 /** The control plane of a leader with a valid clock, for a verifier, which only reads it. */
 interface ReadOnlyControlPlane extends ControlPlane {
     @Override
+    default boolean isClockConfirmed() {
+        return true;
+    }
+
+    @Override
     default boolean isClockValid() {
         return true;
     }

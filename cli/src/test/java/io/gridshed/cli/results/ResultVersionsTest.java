@@ -272,6 +272,26 @@ class ResultVersionsTest {
     }
 
     @Test
+    void restatesAResultAfterAnUnconfirmedClockWasPastEvidenceRetention() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        Duration clockError = ResultCluster.EVIDENCE_RETENTION.multipliedBy(2);
+        north.isClockConfirmed = false;
+        north.advanceTime(clockError);
+        waitForVersionCount(1);
+        north.addReadings(List.of(new Reading(DEVICE, 1, DEVICE_EVENT_WH + 100, Kind.CORRECTION)));
+        north.advanceTime(ResultCluster.RESTATEMENT_INTERVAL);
+        waitForVersionCount(2);
+        assertThat(north.store.isPinned(0, Long.MAX_VALUE)).isTrue();
+
+        north.advanceTime(clockError.negated());
+        north.addReadings(List.of(new Reading(DEVICE, 1, DEVICE_EVENT_WH + 200, Kind.CORRECTION)));
+        north.advanceTime(ResultCluster.RESTATEMENT_INTERVAL);
+
+        waitForVersionCount(3);
+    }
+
+    @Test
     void recordsEachRequestInTheAuditLog() throws IOException {
         startCluster("north");
         cluster.runEvent(ResultCluster.createReadings());

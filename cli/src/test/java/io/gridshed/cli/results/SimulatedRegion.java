@@ -94,6 +94,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
 
     private final RegionStateMachine state = new RegionStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
+    volatile boolean isClockConfirmed = true;
     private volatile long nowMillis = START.toEpochMilli();
     private final Set<Long> expiredStartMillis = ConcurrentHashMap.newKeySet();
     private long centerSequence;
@@ -254,6 +255,11 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     @Override
     public RegionState getState() {
         return state;
+    }
+
+    @Override
+    public boolean isClockConfirmed() {
+        return isClockConfirmed;
     }
 
     @Override

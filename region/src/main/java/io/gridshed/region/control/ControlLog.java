@@ -85,6 +85,11 @@ public final class ControlLog implements ControlPlane {
     }
 
     @Override
+    public boolean isClockConfirmed() {
+        return clock.isConfirmed() && isClockValid();
+    }
+
+    @Override
     public boolean isLeader() {
         return log.getStatus().isLeader();
     }

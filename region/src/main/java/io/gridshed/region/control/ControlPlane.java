@@ -21,6 +21,12 @@ public interface ControlPlane {
     /** Returns whether region time is set and agrees with the cell's majority. Serve no device while it is false. */
     boolean isClockValid();
 
+    /**
+     * Returns whether the clock is valid and other sites have agreed with it. A cell that starts cut off serves with its
+     * hosts' time, however wrong that is, so discard no data because of its age while this is false.
+     */
+    boolean isClockConfirmed();
+
     /** Returns whether this node believes that it leads. This is a hint for scheduling, never a fence. */
     boolean isLeader();
 

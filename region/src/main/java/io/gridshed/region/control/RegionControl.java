@@ -108,6 +108,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     }
 
     @Override
+    public boolean isClockConfirmed() {
+        return control.isClockConfirmed();
+    }
+
+    @Override
     public boolean isLeader() {
         return control.isLeader();
     }

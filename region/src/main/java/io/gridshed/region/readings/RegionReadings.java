@@ -73,7 +73,10 @@ public final class RegionReadings implements AutoCloseable {
             RetentionPins pins,
             ReadingsStorage storage) {
         var readings = new RegionReadings(context, control, observations, results, pins, storage);
-        readings.tasks.repeatTask("readings-retention", RETENTION_PERIOD, readings::proposeExpiry);
+        readings.tasks.repeatTask(
+                "readings-retention",
+                RETENTION_PERIOD,
+                () -> proposeExpiry(control, readings.log, readings.uploads.validator()));
         context.config().regions().forEach(region -> readings.startForwarder(context, region));
         readings.storeReaders.repeatTask("meter-survey", MeterMonitor.POLL_PERIOD, readings::surveyMeters);
         return readings;
@@ -135,10 +138,10 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     /** A failed append needs no handling: the next period repeats it. */
-    private void proposeExpiry() {
-        if (log.getStatus().isLeader() && control.isClockValid()) {
+    static void proposeExpiry(ControlPlane control, ReplicatedLog log, ReadingValidator validator) {
+        if (log.getStatus().isLeader() && control.isClockConfirmed()) {
             var _ = log.appendEntry(ReadingsStateMachine.createEntry()
-                    .setExpireBeforeMillis(uploads.validator().getRetentionStartMillis())
+                    .setExpireBeforeMillis(validator.getRetentionStartMillis())
                     .build()
                     .toByteArray());
         }

@@ -172,7 +172,7 @@ final class VersionPublisher implements AutoCloseable {
 
     /** Lets retention delete the readings that only events past {@code evidence_retention_days} depend on. */
     void releaseExpiredEvidence() {
-        if (settings.evidenceRetentionDays() == 0 || !canPublish()) {
+        if (settings.evidenceRetentionDays() == 0 || !canPublish() || !control.isClockConfirmed()) {
             return;
         }
         long beforeMillis = Instant.ofEpochMilli(control.getRegionTimeMillis() - ResultStore.MAX_INPUT_AGE_MILLIS)

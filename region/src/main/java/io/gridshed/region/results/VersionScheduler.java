@@ -154,7 +154,8 @@ final class VersionScheduler {
                 .plusSeconds(settings.provisionalDelayS())
                 .toEpochMilli();
         boolean isProvisionalDue = lastMillis < provisionalMillis && nowMillis >= provisionalMillis;
-        if (!isProvisionalDue && nowMillis - lastMillis < settings.restatementIntervalS() * 1000L) {
+        // After a reset of region time, lastMillis may be far in the future.
+        if (!isProvisionalDue && Math.abs(nowMillis - lastMillis) < settings.restatementIntervalS() * 1000L) {
             return null;
         }
         long changeIndex = StoredReadings.listInputRanges(newest.parameters()).stream()

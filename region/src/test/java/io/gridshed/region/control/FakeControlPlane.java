@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public abstract class FakeControlPlane implements ControlPlane {
     public volatile boolean isLeader = true;
     public volatile boolean isClockValid = true;
+    public volatile boolean isClockConfirmed = true;
 
     protected final RegionStateMachine state = new RegionStateMachine();
 
@@ -36,6 +37,11 @@ public abstract class FakeControlPlane implements ControlPlane {
     @Override
     public boolean isClockValid() {
         return isClockValid;
+    }
+
+    @Override
+    public boolean isClockConfirmed() {
+        return isClockValid && isClockConfirmed;
     }
 
     @Override

@@ -76,6 +76,18 @@ class UploadTest {
     }
 
     @Test
+    void rejectsNoReadingAsExpiredByAnUnconfirmedClock() {
+        long nowMillis = cell.clock.getEpochMillis();
+        cell.nodes.forEach(node -> node.control.isClockConfirmed = false);
+        cell.readings.retentionStartMillis = nowMillis + DAY_MILLIS;
+        cell.devices.forEach(device -> device.bufferReadings(3, nowMillis));
+
+        cell.runFor(10_000);
+
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 3);
+    }
+
+    @Test
     void storesReadingsBeforeFutureOnesWhichDeviceKeeps() {
         bufferReadings(100);
         cell.readings.maxEndMillis = cell.clock.getEpochMillis() - 40 * 1000L * TestDevice.INTERVAL_SECONDS;

@@ -25,6 +25,7 @@ import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.UploadEntry;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
+import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.StateMachine;
@@ -144,6 +145,27 @@ class ReadingsLogTest {
         assertThat(sink.submitBatch(createBatch(0, offGridChunk), Priority.CURRENT))
                 .isCompletedExceptionally();
         assertThat(log.getStatus().appliedIndex()).isZero();
+    }
+
+    @Test
+    void expiresNothingUntilOtherSitesConfirmTheClock() {
+        long cut = uploadChunk(0, createChunk(0, 5));
+        var control = new FakeControlPlane() {
+            @Override
+            public long getRegionTimeMillis() {
+                return toMillis(NOW_INTERVAL) + Duration.ofDays(365).toMillis();
+            }
+        };
+        var validator = new ReadingValidator(
+                GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(0, 24_000), control::getRegionTimeMillis);
+
+        control.isClockConfirmed = false;
+        RegionReadings.proposeExpiry(control, log, validator);
+        assertThat(readInterval(readings, cut, 0).getEnergyWattHours(0, 0)).isEqualTo(5);
+
+        control.isClockConfirmed = true;
+        RegionReadings.proposeExpiry(control, log, validator);
+        assertThatThrownBy(() -> readInterval(readings, cut, 0)).isInstanceOf(ReadingsExpiredException.class);
     }
 
     @Test

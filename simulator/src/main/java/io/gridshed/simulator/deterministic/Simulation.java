@@ -39,8 +39,6 @@ public final class Simulation {
     /** Not a divisor of any round interval, so that some checks fall between two rounds. */
     private static final long CONVERGENCE_POLL_MICROS = 730 * EventQueue.MILLISECOND;
 
-    private static final long ENROLLMENT_RETRY_MICROS = EventQueue.SECOND;
-
     private final SimulationContext context;
     private final Path root;
     private final HomeNetwork homeNetwork;

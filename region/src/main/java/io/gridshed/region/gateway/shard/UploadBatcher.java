@@ -50,7 +50,7 @@ final class UploadBatcher {
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
         // A node that has not caught up may have authenticated a revoked key.
         if (!core.hasCaughtUp()
-                || (rejection != UploadRejection.NONE && !core.getControl().isClockValid())) {
+                || (rejection != UploadRejection.NONE && !core.getControl().isClockConfirmed())) {
             sendOutcome(upload, false, nowMillis);
             return;
         }
