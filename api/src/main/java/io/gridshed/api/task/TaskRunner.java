@@ -131,6 +131,7 @@ public final class TaskRunner implements AutoCloseable {
     }
 
     /** Interrupts the tasks, and waits until they have ended. */
+    @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is the wait.
     public void closeAndWait() {
         close();
         runningLock.writeLock().lock();

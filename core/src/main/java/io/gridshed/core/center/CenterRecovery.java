@@ -165,6 +165,12 @@ final class CenterRecovery {
                 Ownership release = releases.get(deviceIndex);
                 if (release == null) {
                     enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
+                    long adoptionMillis = registry.getLastAdoptionMillis(deviceIndex);
+                    enrollment.recordMove(
+                            registry.getDeviceId(deviceIndex),
+                            registry.getFormerRegion(deviceIndex, adoptionMillis - 1),
+                            cell.region(),
+                            adoptionMillis);
                 } else {
                     transfersByDestination
                             .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())

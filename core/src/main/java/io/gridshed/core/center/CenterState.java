@@ -144,6 +144,7 @@ public final class CenterState {
                 directory.captureSnapshot(),
                 wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
                 wrapAll(enrollment.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
+                wrapAll(enrollment.listLastMoves(), SnapshotRecord.Builder::setLastMove),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
@@ -170,6 +171,7 @@ public final class CenterState {
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
             case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
             case DEPARTED_DEVICES -> enrollment.putDepartedDevices(record.getDepartedDevices());
+            case LAST_MOVE -> enrollment.putLastMove(record.getLastMove());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> coverage.putRecord(record.getRestriction());

@@ -47,6 +47,9 @@ final class Enrollment {
     private final IntSupplier entryVersion;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
+    /** By device: the source region and the time of its last change of region. */
+    private final Map<String, TransferRecord> lastMoves = new LinkedHashMap<>();
+
     /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
@@ -208,7 +211,39 @@ final class Enrollment {
 
     /** Sends every device that {@code region} owns to a cell that has none. */
     void sendAllDevices(String region) {
-        sendEnrollment(region, "", directory.findOwnedDevices(region));
+        RoaringBitmap owned = directory.findOwnedDevices(region);
+        sendEnrollment(region, "", owned);
+        // The cell would otherwise claim the readings from before these moves, which the former regions count.
+        List<TransferRecord> moves = lastMoves.values().stream()
+                .filter(move -> owned.contains(
+                        directory.findDeviceIndex(move.getDevice().getDeviceId())))
+                .toList();
+        for (List<TransferRecord> chunk : Lists.partition(moves, Outbox.MAX_DEVICE_COUNT)) {
+            outbox.addChange(
+                    region,
+                    "",
+                    RegistryChange.newBuilder()
+                            .setRestoreAdoptions(AdoptDevices.newBuilder().addAllRecords(chunk)));
+        }
+    }
+
+    /** Ignores an adoption whose source is unknown, or is {@code destination} itself. */
+    void recordMove(String deviceId, String source, String destination, long transferMillis) {
+        if (!source.isEmpty() && !source.equals(destination)) {
+            putLastMove(TransferRecord.newBuilder()
+                    .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId))
+                    .setSourceRegion(source)
+                    .setTransferMillis(transferMillis)
+                    .build());
+        }
+    }
+
+    List<TransferRecord> listLastMoves() {
+        return List.copyOf(lastMoves.values());
+    }
+
+    void putLastMove(TransferRecord move) {
+        lastMoves.put(move.getDevice().getDeviceId(), move);
     }
 
     /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
@@ -361,6 +396,9 @@ final class Enrollment {
         for (TransferRecord record : records) {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
             directory.setOwner(index, region);
+            if (entryVersion.getAsInt() > 1) {
+                recordMove(directory.getDeviceId(index), record.getSourceRegion(), region, record.getTransferMillis());
+            }
             adoption.addRecords(
                     entryVersion.getAsInt() > 1
                             ? record.toBuilder()

@@ -167,7 +167,7 @@ final class EnrollmentApplier {
         return context.createResult().setAddedCount(adopted.getCardinality()).build();
     }
 
-    private static Ownership.Builder createFirstOwnership(int deviceIndex) {
+    static Ownership.Builder createFirstOwnership(int deviceIndex) {
         return Ownership.newBuilder()
                 .setDeviceIndex(deviceIndex)
                 .addBoundaryMillis(0)

@@ -119,6 +119,8 @@ public final class RegionInputs {
             case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
             case ENROLL_DEVICES -> change.getEnrollDevices().getDevicesList().forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
+            case RESTORE_ADOPTIONS ->
+                change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case REDIRECT_DEVICES -> {
                 RedirectDevices redirects = change.getRedirectDevices();
                 redirects.getDevicesList().forEach(RegionInputs::checkDeviceRecord);

@@ -91,6 +91,10 @@ final class RegistryChangeApplier {
                 enrollment.addTransferRecords(change.getReleaseDevices(), result);
             }
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
+            case RESTORE_ADOPTIONS ->
+                change.getRestoreAdoptions()
+                        .getRecordsList()
+                        .forEach(new RestoreApplier(data, context)::restoreAdoption);
             case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
             case ADD_RESTRICTION ->

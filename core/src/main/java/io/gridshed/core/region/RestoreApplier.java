@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -54,6 +55,26 @@ final class RestoreApplier {
                 Bitmaps.filterBitmap(named, this::isUnconfirmed),
                 context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
         return result;
+    }
+
+    /** Lets the present period of ownership begin with {@code move}, which the lost cell had applied. */
+    void restoreAdoption(TransferRecord move) {
+        int deviceIndex = data.registry.findDeviceIndex(move.getDevice().getDeviceId());
+        if (deviceIndex == DeviceIdTable.NOT_FOUND || !data.registry.isOwned(deviceIndex)) {
+            return;
+        }
+        Ownership.Builder ownership = data.devices
+                .findOwnership(deviceIndex)
+                .map(Ownership::toBuilder)
+                .orElseGet(() -> EnrollmentApplier.createFirstOwnership(deviceIndex));
+        int lastIndex = ownership.getBoundaryMillisCount() - 1;
+        long releaseMillis = lastIndex == 0 ? 0 : ownership.getBoundaryMillis(lastIndex - 1);
+        if (move.getTransferMillis() >= releaseMillis) {
+            data.devices.putOwnership(ownership
+                    .setBoundaryMillis(lastIndex, move.getTransferMillis())
+                    .setSourceRegions(ownership.getSourceRegionsCount() - 1, move.getSourceRegion())
+                    .build());
+        }
     }
 
     /** Ends the ownership of the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */

@@ -182,6 +182,27 @@ class RestoreTest {
     }
 
     @Test
+    void leavesReadingsFromBeforeAMoveToTheFormerRegionAfterARebuild() {
+        fixture.importDevices("north", "", "d0", "d1");
+        releaseDevice("d0", "south");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        releaseDevice("d1", "south");
+        fixture.deliverAllItems();
+        long moveMillis = fixture.nowMillis;
+        restoreSites(backup, Set.of(CENTER));
+
+        fixture.rebuildCell("south");
+
+        DeviceRegistry registry = fixture.getCell("south").getRegistry();
+        for (String deviceId : List.of("d0", "d1")) {
+            int deviceIndex = registry.findDeviceIndex(deviceId);
+            assertThat(registry.getFormerRegion(deviceIndex, 0)).isEqualTo("north");
+            assertThat(registry.isOwnedAt(deviceIndex, moveMillis)).isTrue();
+        }
+    }
+
+    @Test
     void recoversARemovalFromACellThatWasRebuiltAfterIt() {
         fixture.importDevices("north", "", "d0");
         fixture.deliverAllItems();

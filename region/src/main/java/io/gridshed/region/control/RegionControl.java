@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Runs one node's replica of the control log, with its region clock, periodic work and services. */
 public final class RegionControl implements ControlPlane, AutoCloseable {
@@ -37,6 +38,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final LocalOperations localOperations;
     private final ZoneId timeZone;
     private final TaskRunner tasks;
+    private final RandomGenerator random;
 
     private RegionControl(
             NodeContext context, ReplicatedLog log, RegionStateMachine state, DeviceObservations observations) {
@@ -51,6 +53,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         localOperations = new LocalOperations(context.node().site(), control, statusReader);
         timeZone = context.config().getRegion(context.node().site()).timeZone();
         tasks = context.createTaskRunner();
+        random = context.runtime().getRandom();
     }
 
     /**
@@ -68,7 +71,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     /** Returns the services for the node's RPC server. */
     public List<BindableService> createServices(CapacityQuoter quoter) {
-        return List.of(new RegionControlRpcService(control, statusReader, quoter), synchronizer);
+        return List.of(new RegionControlRpcService(control, statusReader, quoter, random), synchronizer);
     }
 
     /** Returns the region's own operator API, which works while the center is unreachable. */

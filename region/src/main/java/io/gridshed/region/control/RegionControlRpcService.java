@@ -29,6 +29,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,14 +46,17 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private final RegionStateMachine state;
     private final StatusReader statusReader;
     private final CapacityQuoter quoter;
+    private final RandomGenerator random;
     private final ScanLimit previews = new ScanLimit("previews", 8);
     private final ScanLimit eventReads = new ScanLimit("event reads", 256);
 
-    public RegionControlRpcService(ControlLog control, StatusReader statusReader, CapacityQuoter quoter) {
+    public RegionControlRpcService(
+            ControlLog control, StatusReader statusReader, CapacityQuoter quoter, RandomGenerator random) {
         this.control = control;
         this.state = control.getState();
         this.statusReader = statusReader;
         this.quoter = quoter;
+        this.random = random;
     }
 
     @Override
@@ -60,7 +64,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
         sendResponse(observer, () -> {
             awaitCurrentState();
             if (state.getHeader().getCellId().isEmpty()) {
-                control.initializeCell(UUID.randomUUID().toString()).join();
+                control.initializeCell(new UUID(random.nextLong(), random.nextLong()).toString())
+                        .join();
             }
             return statusReader.getRegionStatus();
         });

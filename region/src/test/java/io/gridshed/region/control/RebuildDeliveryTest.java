@@ -16,6 +16,7 @@ import io.gridshed.replication.InMemoryLog;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +27,13 @@ class RebuildDeliveryTest {
     private final DeviceObservations observations = new DeviceObservations();
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
-    private final RegionControlRpcService service =
-            new RegionControlRpcService(control, new StatusReader("north-1", control, observations), _ -> {
+    private final RegionControlRpcService service = new RegionControlRpcService(
+            control,
+            new StatusReader("north-1", control, observations),
+            _ -> {
                 throw new AssertionError("No quote is expected");
-            });
+            },
+            new Random(1));
 
     @Test
     void acknowledgesNoEventUntilTheCellHasAllItsDevices() {

@@ -54,8 +54,6 @@ record ControlLogObserver(String region, RunObserver observer) {
     }
 
     private static String formatMessage(MessageOrBuilder message) {
-        String text = TextFormat.printer().emittingSingleLine(true).printToString(message);
-        // A cell's identifier is the one value that the seed does not determine. Nothing depends on its content.
-        return text.replaceAll("cell_id: \"[^\"]*\"", "cell_id: ...");
+        return TextFormat.printer().emittingSingleLine(true).printToString(message);
     }
 }

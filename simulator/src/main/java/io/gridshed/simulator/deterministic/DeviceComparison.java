@@ -27,7 +27,7 @@ final class DeviceComparison extends RequestSource {
                     home.deviceId,
                     device -> fetchDevice(device.region(), home.deviceId, regional -> {
                         List<String> reasons = requireNonNull(regional.live()).exemptions().stream()
-                                .map(exemption -> requireNonNull(exemption.reason()))
+                                .map(exemption -> Strings.nullToEmpty(exemption.reason()))
                                 .toList();
                         List<String> differences = model.exemptions.compareExemptions(
                                 home.deviceId, reasons, sentMicros, context.getNowMicros());

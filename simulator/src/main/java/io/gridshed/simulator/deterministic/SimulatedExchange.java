@@ -8,7 +8,6 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Presents an {@link ApiCall} to a route's handler, in place of HTTP. */
@@ -25,7 +24,8 @@ record SimulatedExchange(ApiCall call, String idempotencyKey) implements Exchang
 
     @Override
     public List<String> getQueryParameters(String name) {
-        return Stream.ofNullable(call.parameters().get(name)).toList();
+        String value = call.parameters().get(name);
+        return value == null ? List.of() : List.of(value);
     }
 
     @Override

@@ -30,7 +30,10 @@ final class SimulatedOperator {
     private static final long MAX_RETRY_DELAY_MICROS = 8 * EventQueue.SECOND;
     private static final double RESPONSE_LOSS_PROBABILITY = 0.05;
 
-    /** Marks the rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
+    /** The idempotency keys that a server generates are the one value that the seed does not determine. */
+private static final Pattern GENERATED_KEY = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
+
+/** Marks the rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
     private static final String INVALID = "invalid";
 
     /** What the history records about a request, besides its responses. */
@@ -178,7 +181,7 @@ final class SimulatedOperator {
         process.scheduleTask(
                 server.isKilled() ? 0 : ATTEMPT_TIMEOUT_MICROS, () -> response.complete(ApiResponse.TIMEOUT));
         var _ = response.thenAccept(answer -> process.scheduleTask(0, () -> {
-            context.observer().writeTrace(() -> idempotencyKey + " is answered with problem=" + answer.problem());
+            context.observer().writeTrace(() -> idempotencyKey + " is answered with problem=" + GENERATED_KEY.matcher(String.valueOf(answer.problem())).replaceAll("..."));
             openTasks.remove(description);
             listener.accept(answer);
         }));
