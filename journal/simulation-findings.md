@@ -1,5 +1,23 @@
 # Faults that the deterministic simulation found
 
+## Moves, readings and opt-outs after a lost site
+
+[Simulated operations](simulated-operations.md) describes the workload. Seeds without a commit ran on drafts.
+
+| Seeds | Fault | Fix | Test |
+|---|---|---|---|
+| 6 of the first 300 | A device is removed, its cell is rebuilt, and it is enrolled there again. The cell forwards its earlier readings to itself without end. Hedged calls multiply them, and one seed ran out of memory. | The receiver returns a chunk that it would send back to its sender under the same adoption time. | `ReadingForwardingTest` |
+| 55 | A restored center completes a move without naming its source. Readings from before the move stay in the new region, and earn nothing. | The recovered transfer record names the source. | `RestoreTest` |
+| 13947 (66ee74a), 1 of 16,200 | **P7.** A rebuilt cell takes a device that had moved to it for its own since the beginning. The device sends one reading to both regions, and both credit it. | The center keeps each device's last move, and tells a rebuilt cell. | `RestoreTest` |
+| 10936 (b80e372) | A restored cell answers a pending release with the transfer record in its backup. The replaced unit's opt-out counter is attached to the new key. | The center drops the counter of another key generation. | `RestoreTest` |
+| 15662 (b80e372) | An import for a moving device is acknowledged while the source is cut off. The source can still curtail a device that is now in an exempt home, and a restore of the center loses the import. | The import also waits for the source, and then for the adoption. | `ReconciliationTest` |
+| 21 of 13,500 (b80e372) | A cancel that a second cancel overtakes is acknowledged with the original hard end. | Each confirmed cancel lowers the region's hard end. | `CenterEventsTest` |
+| 7 and 9 | A batch with two restrictions of one event's devices halts every node of the region. It was minutes old, and was noticed by other means at the same time. | 43151a0 | |
+| 13 of the first 60 | The new task runner took a fence's rejection, and a lost quorum in an OpenADR step, for defects. Each rebuild would have raised an alert. | Both are transient. | `SimulationTest` |
+
+The double credit had been a documented limit, described as a reading in the wrong store. We considered letting a rebuilt cell
+credit no interval that began before its rebuild. That needs no new state, but underpays every device to protect against one.
+
 ## Confirmations and messages that outlive a site
 
 Seeds replay on the commit named. In 14,750 seeds at b80e372, 32 failed P5, one failed P3, and two left a device without an owner.

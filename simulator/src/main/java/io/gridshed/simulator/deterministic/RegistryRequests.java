@@ -218,7 +218,9 @@ final class RegistryRequests extends RequestSource {
 
     /** A removed device can still upload the readings that began before its removal. */
     private void awaitUploads(SimulatedHome home, long removalMillis, Runnable nextStep) {
-        if (home.hasReadingBefore(removalMillis) && !model.readings.hasLostOwnershipHistory(home.deviceId)) {
+        boolean isOffline = !home.getImpairment().equals(HomeNetwork.Impairment.NONE);
+        if ((isOffline || home.hasReadingBefore(removalMillis))
+                && !model.readings.hasLostOwnershipHistory(home.deviceId)) {
             operator.retryLater(
                     "uploads of the removed " + home.deviceId, () -> awaitUploads(home, removalMillis, nextStep));
         } else {

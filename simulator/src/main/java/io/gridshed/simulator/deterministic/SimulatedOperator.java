@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the operator's requests to random nodes, repeats them, and records every attempt of a change. */
@@ -31,9 +32,9 @@ final class SimulatedOperator {
     private static final double RESPONSE_LOSS_PROBABILITY = 0.05;
 
     /** The idempotency keys that a server generates are the one value that the seed does not determine. */
-private static final Pattern GENERATED_KEY = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
+    private static final Pattern GENERATED_KEY = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
 
-/** Marks the rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
+    /** Marks the rejection of an unknown identifier. It ends the retries, but promises nothing about a replay. */
     private static final String INVALID = "invalid";
 
     /** What the history records about a request, besides its responses. */
@@ -181,7 +182,11 @@ private static final Pattern GENERATED_KEY = Pattern.compile("\\p{XDigit}{8}-[\\
         process.scheduleTask(
                 server.isKilled() ? 0 : ATTEMPT_TIMEOUT_MICROS, () -> response.complete(ApiResponse.TIMEOUT));
         var _ = response.thenAccept(answer -> process.scheduleTask(0, () -> {
-            context.observer().writeTrace(() -> idempotencyKey + " is answered with problem=" + GENERATED_KEY.matcher(String.valueOf(answer.problem())).replaceAll("..."));
+            context.observer()
+                    .writeTrace(() -> idempotencyKey + " is answered with problem="
+                            + GENERATED_KEY
+                                    .matcher(String.valueOf(answer.problem()))
+                                    .replaceAll("..."));
             openTasks.remove(description);
             listener.accept(answer);
         }));

@@ -123,10 +123,9 @@ public final class ExemptionModel {
     }
 
     private boolean mayBeCovered(Entry entry, String deviceId, long timeMicros) {
-        // A restored cell takes exemptions before its rebuild, when it knows only the homes of its backup.
-        long fromMicros = entry.operation().isAtCenter() ? entry.operation().getSentMicros() : 0;
-        Set<String> homeIds =
-                registry.getRegister(deviceId, RegistryModel.HOME_ID).findDeliveredValues(fromMicros, timeMicros);
+
+        Set<String> homeIds = registry.getRegister(deviceId, RegistryModel.HOME_ID)
+                .findDeliveredValues(entry.operation().getSentMicros(), timeMicros);
         return !entry.operation().isRefused()
                 && timeMicros - EXPIRY_MARGIN_MICROS < getExpiryMicros(entry)
                 && entry.removals().stream().noneMatch(removal -> removal.isAtCenter() && removal.isAcknowledged())

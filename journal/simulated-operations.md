@@ -1,0 +1,38 @@
+# Simulating every operator operation
+
+## Problem
+
+16,000 seeds passed, yet P3, P4, P6, P7 and P8 all broke where two features met. The simulation drew six kinds of request, and
+ran its own copies of the round scheduler, the clock sampler and the readings timers.
+
+## What runs
+
+| Option | Verdict |
+|---|---|
+| Add a driver for each further subsystem | Not built. The copies had drifted already: the commit interval was 200 ms against 500 ms, and clocks were sampled half as often |
+| Start each node's own wiring, and call its routes | Chosen. It needed four interfaces: `NodeRuntime`, `NodeChannels`, `RegionAdapters` and `Exchange` |
+
+Tasks that were added later, such as the meter survey, then ran in the simulation with no change to it.
+
+The price is time: about 0.5 s per seed in a warm JVM, against 0.26 s, and one to three minutes of compilation per process. The
+verifier's calendar took a quarter of that, until it got a shortcut for zones with a fixed offset. The profile is now flat.
+
+## The model
+
+Searching for a linearization would be exponential in the pending requests, and a partition leaves dozens pending. The model
+instead keeps each request's interval from its first send to its commit, and computes what must hold in every order and what may
+hold in some. A lost site voids the responses that the docs allow it to lose. The model reads no server state; the operator does,
+to learn which local actions a lost cell had passed on.
+
+Each of these allowances was added after a seed failed:
+
+| First version | Why it was wrong |
+|---|---|
+| A device is exempt once the import into an exempt home is acknowledged | Only an exemption waits for curtailments in transit. The model allows 12.3 s |
+| A redirect always follows a release | A rebuilt cell can number no release for a device that has left. The destination releases it |
+| A removed device can always upload | A cell that was rebuilt empty does not know when the device was removed, and defers its readings until it is enrolled again |
+| A cancel's hard end is near the true time | The center takes it from its own clocks, one of which may be an hour ahead |
+| An interval counts in some event's window | It can belong to another event's ramp. Counting ramps also made the check for double credit stricter |
+
+A paused sender is one delayed request, not a stopped process. Pausing a whole node at a random time rarely hits the
+microseconds between reading the state and writing the request.
