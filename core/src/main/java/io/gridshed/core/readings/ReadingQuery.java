@@ -44,7 +44,7 @@ public record ReadingQuery(
                 : selectedDevices.contains(deviceIndex);
     }
 
-    /** Returns the first queried device at or after {@code deviceIndex}, or {@link #endDeviceIndex} if there is none. */
+    /** Returns the first queried device at or after {@code deviceIndex}, or the range's end if there is none. */
     public int findNextDevice(int deviceIndex) {
         long next = selectedDevices == null ? deviceIndex : selectedDevices.nextValue(deviceIndex);
         return next < 0 ? endDeviceIndex : Math.clamp(next, firstDeviceIndex, endDeviceIndex);

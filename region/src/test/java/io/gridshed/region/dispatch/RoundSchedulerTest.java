@@ -236,6 +236,7 @@ class RoundSchedulerTest {
         }
 
         @Override
+        @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is the wait.
         public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
             if (round.getEventId().equals("routine")) {
                 routineAppendLock.lock();
