@@ -33,6 +33,7 @@ Each of these allowances was added after a seed failed:
 | A removed device can always upload | A cell that was rebuilt empty does not know when the device was removed, and defers its readings until it is enrolled again |
 | A cancel's hard end is near the true time | The center takes it from its own clocks, one of which may be an hour ahead |
 | An interval counts in some event's window | It can belong to another event's ramp. Counting ramps also made the check for double credit stricter |
+| An interval that a device spent curtailed counts for some event | An offline device obeys event A while B takes it over and ends. By the documented rule the later intervals are B's rebound, so this real shed is paid to nobody (2 of 27,000 seeds) |
 
 A paused sender is one delayed request, not a stopped process. Pausing a whole node at a random time rarely hits the
 microseconds between reading the state and writing the request.

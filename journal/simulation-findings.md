@@ -12,6 +12,8 @@
 | 10936 (b80e372) | A restored cell answers a pending release with the transfer record in its backup. The replaced unit's opt-out counter is attached to the new key. | The center drops the counter of another key generation. | `RestoreTest` |
 | 15662 (b80e372) | An import for a moving device is acknowledged while the source is cut off. The source can still curtail a device that is now in an exempt home, and a restore of the center loses the import. | The import also waits for the source, and then for the adoption. | `ReconciliationTest` |
 | 21 of 13,500 (b80e372) | A cancel that a second cancel overtakes is acknowledged with the original hard end. | Each confirmed cancel lowers the region's hard end. | `CenterEventsTest` |
+| 63491 (f3850a0) | **P4.** An OpenADR event is replaced after the backup. The restored center refuses its amendments, and answers its `DELETE` with 200 while a cut-off region still runs the replacement. | The restore links the event to its replacements. | `RestoreTest` |
+| The same trace | Of two concurrent `PUT` requests, the first took effect and was told that an operator had cancelled the event. | A replaced dispatch event no longer counts as cancelled. | None |
 | 7 and 9 | A batch with two restrictions of one event's devices halts every node of the region. It was minutes old, and was noticed by other means at the same time. | 43151a0 | |
 | 13 of the first 60 | The new task runner took a fence's rejection, and a lost quorum in an OpenADR step, for defects. Each rebuild would have raised an alert. | Both are transient. | `SimulationTest` |
 

@@ -83,6 +83,11 @@ final class ServedEvents {
         if (dispatcher
                 .findActiveEvent(result.getLink())
                 .filter(EventDispatcher::isCancelledByOperator)
+                // A later request that replaces the dispatch event cancels it too.
+                .filter(active -> active.getEventId()
+                        .equals(store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                                .getLink()
+                                .getActiveEventId()))
                 .isPresent()) {
             throw ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
         }

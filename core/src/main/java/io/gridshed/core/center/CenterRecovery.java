@@ -95,6 +95,7 @@ final class CenterRecovery {
         cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         mergeEvents(cells);
         cells.forEach(this::mergeClosedEvents);
+        center.getOpenAdr().recoverReplacements();
         skipLostResultVersions();
     }
 

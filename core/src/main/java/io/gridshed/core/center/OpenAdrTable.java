@@ -2,12 +2,17 @@ package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventLink;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -49,6 +54,32 @@ public final class OpenAdrTable {
             result.addAllEvents(events.cancelEvents(cancel, nowMillis).getEventsList());
         }
         return result.build();
+    }
+
+    /** Links each event of a backup to the dispatch events that have replaced its own since. Their steps are lost. */
+    void recoverReplacements() {
+        Map<String, EventRecord> newestByFirstId = new HashMap<>();
+        for (EventRecord event : events.listEvents()) {
+            if (event.getReplacedEventIdsCount() > 0) {
+                newestByFirstId.merge(
+                        event.getReplacedEventIds(0),
+                        event,
+                        BinaryOperator.maxBy(Comparator.comparingInt(EventRecord::getReplacedEventIdsCount)));
+            }
+        }
+        for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
+            EventRecord newest = newestByFirstId.get(object.getId());
+            if (newest != null
+                    && newest.getReplacedEventIdsCount() >= object.getLink().getEventIdsCount()) {
+                EventLink.Builder link = object.getLink().toBuilder()
+                        .clearEventIds()
+                        .addAllEventIds(newest.getReplacedEventIdsList())
+                        .addEventIds(newest.getEventId())
+                        .setActiveEventId(newest.getEventId())
+                        .clearSteps();
+                putObject(object.toBuilder().setLink(link).build());
+            }
+        }
     }
 
     List<OpenAdrObject> listAllObjects() {
