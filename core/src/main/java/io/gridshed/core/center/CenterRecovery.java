@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellRecord;
@@ -251,6 +252,8 @@ final class CenterRecovery {
                         .map(deviceId ->
                                 createTransferRecord(registry.getDeviceRecord(registry.findDeviceIndex(deviceId))))
                         .toList());
+        enrollment.recoverKeyGenerations(
+                Maps.toMap(deviceIds, deviceId -> registry.getKeyGeneration(registry.findDeviceIndex(deviceId))));
         enrollment.recoverDepartures(cell.region(), deviceIds);
     }
 
@@ -428,6 +431,10 @@ final class CenterRecovery {
                         region,
                         known.toBuilder()
                                 .clearHardEndMillis()
+                                .setLocalHardEndMillis(
+                                        copy.isCancelledLocally()
+                                                ? copy.getHardEndMillis()
+                                                : known.getLocalHardEndMillis())
                                 .setWatts(spec.getTargetWatts())
                                 .setDeliveredRevision(spec.getRevision())
                                 .setAppliedRevision(spec.getRevision())

@@ -257,6 +257,23 @@ final class Enrollment {
         sendAllRedirects(region, "");
     }
 
+    /** Completes the rotations that only a former region has received, because a cell never accepts an older key again. */
+    void recoverKeyGenerations(Map<String, Integer> generationsByDeviceId) {
+        Map<String, RoaringBitmap> rotatedByOwner = new TreeMap<>();
+        generationsByDeviceId.forEach((deviceId, generation) -> {
+            int index = directory.findDeviceIndex(deviceId);
+            if (Integer.compareUnsigned(generation, directory.getKeyGeneration(index)) > 0) {
+                directory.incrementKeyGeneration(index, generation);
+                if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
+                    rotatedByOwner
+                            .computeIfAbsent(directory.getRegion(index), _ -> new RoaringBitmap())
+                            .add(index);
+                }
+            }
+        });
+        rotatedByOwner.forEach((region, devices) -> sendEnrollment(region, "", devices));
+    }
+
     /** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
     private Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
         Set<String> regions = new TreeSet<>();

@@ -187,8 +187,12 @@ final class EnrollmentApplier {
 
     private void storeTransferRecord(int deviceIndex, TransferRecord record) {
         data.devices.setRecord(deviceIndex, record.getDevice());
-        data.devices.setValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, record.getIsOptedOutLocally() ? 1 : 0);
-        data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, record.getOptOutCounter());
+        // A redirect may have brought a newer key, whose unit has its own opt-out counter.
+        boolean isCurrentKey =
+                record.getDevice().getKeyGeneration() == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);
+        data.devices.setValue(
+                DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
+        data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
         data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, record.getSeasonEventCount());
         data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
         Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());

@@ -181,6 +181,18 @@ class EventReconciliationTest {
         assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(cancelMillis);
     }
 
+    @Test
+    void recoversTheHardEndOfARegionalCancelAfterTheBackup() {
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        applyAmendWithoutConfirmation();
+        long cancelMillis = center.nowMillis;
+        cancelLocally(0);
+
+        center.restoreCenter(backup);
+
+        assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(cancelMillis);
+    }
+
     private Decision applyAmendWithoutConfirmation() {
         Decision amend = amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
         assertThat(deliverSpec(EventReconciliation.listDeliveries(center.state)

@@ -45,6 +45,22 @@ class RestoreTest {
     private record Backup(List<SnapshotRecord> center, Map<String, List<SnapshotPart>> cells) {}
 
     @Test
+    void completesAKeyRotationThatOnlyAFormerRegionReceived() {
+        fixture.importDevices("south", "", "d0");
+        releaseDevice("d0", "north");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        fixture.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d0")));
+        assertThat(fixture.deliverNextItem("south")).isTrue();
+
+        fixture.restoreCenter(backup.center());
+
+        assertThat(fixture.getCell("north").getRegistry().getKeyGeneration(fixture.getCellIndex("north", "d0")))
+                .isEqualTo(1);
+    }
+
+    @Test
     void completesAMoveThatItsSourceAppliedDuringARebuild() {
         fixture.importDevices("north", "", "d0");
         addExemption("medical", "d0");
