@@ -5,7 +5,6 @@ import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.region.control.ControlPlane;
-import io.micrometer.core.instrument.Gauge;
 import java.util.function.LongSupplier;
 
 /** The stages between a node's gateway and the readings log: routing by owner, validation and group commit. */
@@ -18,7 +17,6 @@ record UploadPipeline(OwnerRoutingSink routingSink, ReadingValidator validator, 
             LongSupplier outboxSizeBytes,
             TaskRunner tasks) {
         DeviceRegistry registry = control.getState().getRegistry();
-        Gauge.builder("gridshed.meters.enrolled", registry::getDeviceCount).register(context.metrics());
         ReadingSettings settings = ReadingSettings.fromConfig(context.config());
         var validator = new ReadingValidator(
                 new ReadingGrid(context.config().readingIntervalS()),
