@@ -45,11 +45,15 @@ final class IntervalTable {
                     .addText(parameters.method().toString())
                     .addText(ResultText.formatLocalTime(parameters.computeIntervalStart(offset), region))
                     .addNumber(parameters.intervalSeconds())
-                    .addText(parameters.findPeriod(offset).toString())
-                    .addNumber(series.baselineWh().get(index))
-                    .addNumber(series.loadWh().get(index))
-                    .addNumber(series.shedWh().get(index))
-                    .addNumber(series.deviceCounts().get(index))
+                    .addText(parameters.findPeriod(offset).toString());
+            if (series.deviceCounts().get(index) == 0) {
+                csv.addText("").addText("").addText("");
+            } else {
+                csv.addNumber(series.baselineWh().get(index))
+                        .addNumber(series.loadWh().get(index))
+                        .addNumber(series.shedWh().get(index));
+            }
+            csv.addNumber(series.deviceCounts().get(index))
                     .addNumber(region.totals().treatedCount())
                     .endRow();
         }

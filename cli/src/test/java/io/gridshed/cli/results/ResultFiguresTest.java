@@ -62,7 +62,7 @@ class ResultFiguresTest {
         assertThat(view.getSuccessfulOutput())
                 .containsSubsequence("Settlement", "Shed 15.000 kWh", "View", "Shed 0.000 kWh", "covers 0.0%");
         assertThat(Files.readAllLines(directory.resolve("view/intervals.csv")))
-                .contains("south,caiso_10_in_10,2026-08-14T11:00:00-05:00,3600,event,0,0,0,0,8");
+                .contains("south,caiso_10_in_10,2026-08-14T11:00:00-05:00,3600,event,,,,0,8");
         assertThat(request.exitStatus()).isEqualTo(1);
         assertThat(request.err()).contains("results view", "results change-method");
         assertThat(unconfirmed.exitStatus()).isEqualTo(1);

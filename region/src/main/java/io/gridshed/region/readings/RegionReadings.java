@@ -53,7 +53,11 @@ public final class RegionReadings implements AutoCloseable {
         log = storage.startLog().apply(stateMachine);
         meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
         context.metrics().gauge("gridshed.meters.disqualified", meters, MeterMonitor::countDisqualifiedDevices);
-        context.metrics().gauge("gridshed.meters.enrolled", control, plane -> plane.getState().getRegistry().getDeviceCount());
+        context.metrics()
+                .gauge(
+                        "gridshed.meters.enrolled",
+                        control,
+                        plane -> plane.getState().getRegistry().getDeviceCount());
         uploads = UploadPipeline.startPipeline(
                 context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, tasks);
 
