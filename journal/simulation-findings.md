@@ -43,3 +43,13 @@ last two seeds take another course with it and prove nothing.
 - **Late messages of a lost center.** A no-op committed before the read would flush an uncommitted entry (14309), but not a request that
   waits in a paused node. Repairing ownership afterwards would leave late events and removals of exemptions. In a first draft of the fence, the cell
   chose the epoch; a delayed copy of that request would have fenced the restored center. The request therefore names the epoch.
+
+## Stale state after a restore
+
+| Seeds | Wrong part | Cause | Fix | Test |
+|---|---|---|---|---|
+| 201043 (767c498), 41279 (f3850a0) | Region, P6 | Before its rebuild, a restored cell acknowledged an exemption of a device that had moved since the backup. The new region then curtailed it. | Such a cell answers local changes with status 503. | `LocalExemptionKeyTest` |
+| 13747 (66ee74a) | Region, P3 | The same cell acknowledged a cancel, and a later amend counted as accepted. The fix for 4010 had introduced this. | The same | The same |
+| 9833 (66ee74a), 32429 (f3850a0) | Restore of the center | A regionally cancelled event showed its original hard end. The first fix kept the backup's value, and missed a cancel after the backup. | The restore takes the hard end from the cell. | `EventReconciliationTest` |
+| 69481 (f3850a0) | Restore of the center | Only a former region had received a key rotation, which the restore lost. The device moved back, and the cell kept the old unit's opt-out under the new key. | The restore completes the rotation. An adoption drops the opt-out of an older key. | `RestoreTest`, for the restore |
+| 28389 (f3850a0) | Model | An amended event ended, its cell was rebuilt, and the center was restored from a backup older than the amend. No site had the amend. | The model allows the backup's end in that case. | None |
