@@ -1,5 +1,6 @@
 package io.gridshed.api.http;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
@@ -16,8 +17,10 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
  * unlimited handshakes would then delay the requests on established ones, and the node's own calls, by seconds.
  */
 final class TlsConnectionFactory extends SslConnectionFactory {
-    private final Semaphore handshakePermits =
-            new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), /* fair= */ true);
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** In order of arrival, a long queue would spend all its time on clients that have timed out, and never shorten. */
+    private final LifoSemaphore handshakePermits = new LifoSemaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
     TlsConnectionFactory(SslContextFactory.Server tls) {
         super(tls, "http/1.1");
@@ -37,7 +40,10 @@ final class TlsConnectionFactory extends SslConnectionFactory {
                     super.onFillable();
                     return;
                 }
-                handshakePermits.acquireUninterruptibly();
+                if (!handshakePermits.tryAcquirePermit(QUEUE_TIMEOUT)) {
+endPoint.close();
+return;
+}
                 hasPermit.set(true);
                 try {
                     super.onFillable();
@@ -55,7 +61,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
 
             private void releasePermit() {
                 if (hasPermit.getAndSet(false)) {
-                    handshakePermits.release();
+                    handshakePermits.releasePermit();
                 }
             }
         };
