@@ -14,27 +14,6 @@ import java.util.List;
  * @param eventIndex identifies the event among those that are compared
  */
 record Assignment(int eventIndex, long logIndex, long beginMillis, long endMillis) {
-    /** Appends the event's assignments of the devices of one page to the lists of their slots. */
-    static void collectAssignments(RegionEvent event, int eventIndex, int firstIndex, List<List<Assignment>> bySlot) {
-        var times = new CommandTimes(event);
-        for (AssignmentChange change : event.changes()) {
-            forEachSlot(change.releasedDevices(), firstIndex, slot -> {
-                List<Assignment> assignments = bySlot.get(slot);
-                assignments.add(assignments.removeLast().withReleaseAt(change.timeMillis()));
-            });
-            long beginMillis = times.getBeginMillis(change);
-            forEachSlot(
-                    change.addedDevices(),
-                    firstIndex,
-                    slot -> bySlot.get(slot)
-                            .add(new Assignment(
-                                    eventIndex,
-                                    change.logIndex(),
-                                    beginMillis,
-                                    times.getRestoreMillis(firstIndex + slot))));
-        }
-    }
-
     boolean hasCurtailed() {
         return beginMillis < endMillis;
     }
@@ -43,7 +22,7 @@ record Assignment(int eventIndex, long logIndex, long beginMillis, long endMilli
         return Math.max(0, Math.min(endMillis, toMillis) - Math.max(beginMillis, fromMillis));
     }
 
-    private Assignment withReleaseAt(long releaseMillis) {
+    Assignment withReleaseAt(long releaseMillis) {
         return new Assignment(eventIndex, logIndex, beginMillis, Math.min(endMillis, releaseMillis));
     }
 }

@@ -1,5 +1,8 @@
 package io.gridshed.core.results;
 
+import java.util.List;
+import java.util.function.Function;
+import com.google.common.collect.ImmutableListMultimap;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import java.util.function.IntConsumer;
@@ -9,6 +12,20 @@ import org.roaringbitmap.RoaringBitmap;
 /** Addresses the devices of one page of a result by their slot, the offset from the page's first device index. */
 final class DevicePages {
     private DevicePages() {}
+
+    /** Lists each item, in order, under the first index of every page in which it has a device. */
+    static <T> ImmutableListMultimap<Integer, T> indexByPage(List<T> items, Function<T, RoaringBitmap> getDevices) {
+        ImmutableListMultimap.Builder<Integer, T> index = ImmutableListMultimap.builder();
+        for (T item : items) {
+            PeekableIntIterator iterator = getDevices.apply(item).getIntIterator();
+            while (iterator.hasNext()) {
+                int firstIndex = iterator.peekNext() / PAGE_SIZE * PAGE_SIZE;
+                index.put(firstIndex, item);
+                iterator.advanceIfNeeded(firstIndex + PAGE_SIZE);
+            }
+        }
+        return index.build();
+    }
 
     static void forEachSlot(RoaringBitmap devices, int firstIndex, IntConsumer action) {
         PeekableIntIterator iterator = devices.getIntIterator();

@@ -1,5 +1,7 @@
 package io.gridshed.core.results;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
@@ -38,7 +40,7 @@ public final class EventParticipants {
     private final Strata strata;
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
-    private final List<Command> commands = new ArrayList<>();
+    private final ImmutableListMultimap<Integer, Command> commandsByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
 
@@ -68,13 +70,14 @@ public final class EventParticipants {
                 ? RoaringBitmap.or(treated, strata.getCandidates())
                 : treated;
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
-        for (AssignmentChange change : event.changes()) {
+        List<Command> commands = new ArrayList<>();
+for (AssignmentChange change : event.changes()) {
             String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
             String cause = AssignmentChange.formatCause(change.cause());
             commands.add(new Command(change.addedDevices(), "curtail" + position));
             commands.add(new Command(change.releasedDevices(), "release:" + cause + position));
         }
-        commands.removeIf(command -> command.devices.isEmpty());
+        commandsByPage = DevicePages.indexByPage(commands, Command::devices);
     }
 
     /** @param cutMillis the region time at which the version's readings are taken */
@@ -123,7 +126,7 @@ public final class EventParticipants {
         }
         String[] histories = new String[PAGE_SIZE];
         Arrays.fill(histories, "");
-        for (Command command : commands) {
+        for (Command command : commandsByPage.get(firstIndex)) {
             forEachSlot(
                     command.devices,
                     firstIndex,
@@ -134,7 +137,7 @@ public final class EventParticipants {
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
-        List<List<Assignment>> assignments = ownership.listAssignments(firstIndex);
+        ListMultimap<Integer, Assignment> assignments = ownership.listAssignments(firstIndex);
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,

@@ -1,5 +1,8 @@
 package io.gridshed.core.results;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ArrayListMultimap;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -43,7 +46,7 @@ final class IntervalOwnership {
     record Member(String deviceId, boolean isTreated, long surveyMillis, int firstOffset) {}
 
     /** @param measured the offsets from the event's ramp-in to the end of its rebound period */
-    private record EventExtent(RegionEvent event, IntervalRange measured) {}
+    private record EventExtent(RegionEvent event, IntervalRange measured, EventAssignments assignments) {}
 
     private final VerificationParameters parameters;
     private final IntervalRange measured;
@@ -56,7 +59,7 @@ final class IntervalOwnership {
             VerificationParameters parameters) {
         this.parameters = parameters;
         measured = parameters.computeMeasuredRange();
-        extents.add(new EventExtent(event, measured));
+        extents.add(new EventExtent(event, measured, new EventAssignments(event, participants)));
         for (RegionEvent other : otherEvents) {
             EventWindow window = EventWindow.computeWindow(other, parameters.intervalSeconds());
             var range = new IntervalRange(
@@ -64,30 +67,25 @@ final class IntervalOwnership {
                     computeOffset(window.rampOutEndMillis()) + parameters.countReboundIntervals());
             if (range.countIntervalsWithin(measured.start(), measured.end()) > 0
                     && RoaringBitmap.intersects(participants, other.selectedDevices())) {
-                extents.add(new EventExtent(other, range));
+                extents.add(new EventExtent(other, range, new EventAssignments(other, participants)));
             }
         }
     }
 
-    /** Returns the assignments of each slot of a page, in log order. All are empty if no other event has a device there. */
-    List<List<Assignment>> listAssignments(int firstIndex) {
-        if (extents.size() == 1) {
-            return Collections.nCopies(PAGE_SIZE, List.of());
-        }
-        List<List<Assignment>> bySlot = Stream.<List<Assignment>>generate(ArrayList::new)
-                .limit(PAGE_SIZE)
-                .toList();
-        boolean isShared = false;
+    /** Returns the assignments of each participant's slot in a page, in log order. All are empty if no other event has a device there. */
+    ListMultimap<Integer, Assignment> listAssignments(int firstIndex) {
+ListMultimap<Integer, Assignment> bySlot = ArrayListMultimap.create();
+boolean isShared = false;
         for (int eventIndex = OWN_EVENT_INDEX + 1; eventIndex < extents.size(); eventIndex++) {
             RegionEvent other = extents.get(eventIndex).event;
             if (other.selectedDevices().intersects(firstIndex, (long) firstIndex + PAGE_SIZE)) {
-                Assignment.collectAssignments(other, eventIndex, firstIndex, bySlot);
+                extents.get(eventIndex).assignments.collectAssignments(eventIndex, firstIndex, bySlot);
                 isShared = true;
             }
         }
         if (isShared) {
-            Assignment.collectAssignments(extents.get(OWN_EVENT_INDEX).event, OWN_EVENT_INDEX, firstIndex, bySlot);
-            bySlot.forEach(assignments -> assignments.sort(Comparator.comparingLong(Assignment::logIndex)));
+            extents.get(OWN_EVENT_INDEX).assignments.collectAssignments( OWN_EVENT_INDEX, firstIndex, bySlot);
+            Multimaps.asMap(bySlot).values().forEach(assignments -> assignments.sort(Comparator.comparingLong(Assignment::logIndex)));
         }
         return bySlot;
     }
