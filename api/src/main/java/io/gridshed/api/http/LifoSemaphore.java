@@ -1,10 +1,11 @@
 package io.gridshed.api.http;
 
-import java.util.concurrent.CountDownLatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+
 /** A semaphore that serves its newest waiter first, whose client is the least likely to have timed out. */
 final class LifoSemaphore {
     private final SequencedSet<CountDownLatch> waiters = new LinkedHashSet<>();

@@ -1,9 +1,8 @@
 package io.gridshed.api.http;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Semaphore;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.io.EndPoint;
@@ -20,7 +19,8 @@ final class TlsConnectionFactory extends SslConnectionFactory {
     private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
     /** In order of arrival, a long queue would spend all its time on clients that have timed out, and never shorten. */
-    private final LifoSemaphore handshakePermits = new LifoSemaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+    private final LifoSemaphore handshakePermits =
+            new LifoSemaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
     TlsConnectionFactory(SslContextFactory.Server tls) {
         super(tls, "http/1.1");
@@ -41,9 +41,9 @@ final class TlsConnectionFactory extends SslConnectionFactory {
                     return;
                 }
                 if (!handshakePermits.tryAcquirePermit(QUEUE_TIMEOUT)) {
-endPoint.close();
-return;
-}
+                    endPoint.close();
+                    return;
+                }
                 hasPermit.set(true);
                 try {
                     super.onFillable();

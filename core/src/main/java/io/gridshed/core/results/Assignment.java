@@ -1,12 +1,5 @@
 package io.gridshed.core.results;
 
-import static io.gridshed.core.results.DevicePages.forEachSlot;
-
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.CommandTimes;
-import io.gridshed.core.region.RegionEvent;
-import java.util.List;
-
 /**
  * One addition of a device to an event, with the period for which the device was commanded to curtail. The period is empty
  * if the device was released before it began.

@@ -1,10 +1,10 @@
 package io.gridshed.core.results;
 
-import java.util.List;
-import java.util.function.Function;
-import com.google.common.collect.ImmutableListMultimap;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
+import com.google.common.collect.ImmutableListMultimap;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;

@@ -1,14 +1,14 @@
 package io.gridshed.core.results;
 
-import com.google.common.collect.ListMultimap;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.CommandTimes;
-import java.util.List;
-import io.gridshed.core.region.RegionEvent;
-import org.roaringbitmap.RoaringBitmap;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.RegionEvent;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The changes of one event that concern the participants of a result, by page. A feeder's result thus costs neither the
@@ -24,7 +24,10 @@ final class EventAssignments {
         times = new CommandTimes(event);
         changesByPage = DevicePages.indexByPage(
                 event.changes().stream()
-                        .map(change -> new Change(change, RoaringBitmap.and(change.addedDevices(), participants), RoaringBitmap.and(change.releasedDevices(), participants)))
+                        .map(change -> new Change(
+                                change,
+                                RoaringBitmap.and(change.addedDevices(), participants),
+                                RoaringBitmap.and(change.releasedDevices(), participants)))
                         .toList(),
                 change -> RoaringBitmap.or(change.added(), change.released()));
     }
@@ -34,11 +37,19 @@ final class EventAssignments {
         for (Change change : changesByPage.get(firstIndex)) {
             forEachSlot(change.released(), firstIndex, slot -> {
                 List<Assignment> assignments = bySlot.get(slot);
-                assignments.add(assignments.removeLast().withReleaseAt(change.source().timeMillis()));
+                assignments.add(
+                        assignments.removeLast().withReleaseAt(change.source().timeMillis()));
             });
             long beginMillis = times.getBeginMillis(change.source());
-            forEachSlot(change.added(), firstIndex, slot -> bySlot.get(slot)
-                    .add(new Assignment(eventIndex, change.source().logIndex(), beginMillis, times.getRestoreMillis(firstIndex + slot))));
+            forEachSlot(
+                    change.added(),
+                    firstIndex,
+                    slot -> bySlot.get(slot)
+                            .add(new Assignment(
+                                    eventIndex,
+                                    change.source().logIndex(),
+                                    beginMillis,
+                                    times.getRestoreMillis(firstIndex + slot))));
         }
     }
 }

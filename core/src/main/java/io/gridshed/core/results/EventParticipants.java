@@ -1,11 +1,11 @@
 package io.gridshed.core.results;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ImmutableListMultimap;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -71,7 +71,7 @@ public final class EventParticipants {
                 : treated;
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         List<Command> commands = new ArrayList<>();
-for (AssignmentChange change : event.changes()) {
+        for (AssignmentChange change : event.changes()) {
             String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
             String cause = AssignmentChange.formatCause(change.cause());
             commands.add(new Command(change.addedDevices(), "curtail" + position));

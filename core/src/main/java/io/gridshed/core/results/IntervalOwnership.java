@@ -1,23 +1,21 @@
 package io.gridshed.core.results;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ArrayListMultimap;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -74,8 +72,8 @@ final class IntervalOwnership {
 
     /** Returns the assignments of each participant's slot in a page, in log order. All are empty if no other event has a device there. */
     ListMultimap<Integer, Assignment> listAssignments(int firstIndex) {
-ListMultimap<Integer, Assignment> bySlot = ArrayListMultimap.create();
-boolean isShared = false;
+        ListMultimap<Integer, Assignment> bySlot = ArrayListMultimap.create();
+        boolean isShared = false;
         for (int eventIndex = OWN_EVENT_INDEX + 1; eventIndex < extents.size(); eventIndex++) {
             RegionEvent other = extents.get(eventIndex).event;
             if (other.selectedDevices().intersects(firstIndex, (long) firstIndex + PAGE_SIZE)) {
@@ -84,8 +82,10 @@ boolean isShared = false;
             }
         }
         if (isShared) {
-            extents.get(OWN_EVENT_INDEX).assignments.collectAssignments( OWN_EVENT_INDEX, firstIndex, bySlot);
-            Multimaps.asMap(bySlot).values().forEach(assignments -> assignments.sort(Comparator.comparingLong(Assignment::logIndex)));
+            extents.get(OWN_EVENT_INDEX).assignments.collectAssignments(OWN_EVENT_INDEX, firstIndex, bySlot);
+            Multimaps.asMap(bySlot)
+                    .values()
+                    .forEach(assignments -> assignments.sort(Comparator.comparingLong(Assignment::logIndex)));
         }
         return bySlot;
     }
