@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
@@ -196,12 +197,15 @@ final class EnrollmentApplier {
         data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, record.getSeasonEventCount());
         data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
         Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
+        // A restored center may repeat an adoption after this region has released the device again.
+        long adoptionMillis =
+                Math.max(record.getTransferMillis(), Iterables.getLast(previous.getBoundaryMillisList(), 0L));
         data.devices.putOwnership(Ownership.newBuilder()
                 .setDeviceIndex(deviceIndex)
                 .addAllBoundaryMillis(previous.getBoundaryMillisList())
                 .addAllSourceRegions(previous.getSourceRegionsList())
                 .addSourceRegions(record.getSourceRegion())
-                .addBoundaryMillis(record.getTransferMillis())
+                .addBoundaryMillis(adoptionMillis)
                 .build());
     }
 

@@ -159,6 +159,17 @@ class ReadingForwardingTest {
     }
 
     @Test
+    void keepsOwnReadingsAfterRepeatedAdoptionWithEarlierTransferTime() {
+        TransferRecord record = moveDevice(north, south, toMillis(2));
+        moveDevice(south, west, toMillis(5));
+        adoptDevice(north, south, record, toMillis(5));
+
+        south.uploadChunk(ALL_READINGS);
+
+        assertThat(south.readValues()).containsExactly(2, 3, 4, 5, 6, 7);
+    }
+
+    @Test
     void passesReadingsOnThroughIntermediateOwner() {
         moveDevice(north, south, toMillis(2));
         moveDevice(south, west, toMillis(4));
@@ -190,7 +201,7 @@ class ReadingForwardingTest {
         assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
     }
 
-    private void moveDevice(Cell source, Cell destination, long timeMillis) {
+    private TransferRecord moveDevice(Cell source, Cell destination, long timeMillis) {
         TransferRecord record = source.applyChange(
                         timeMillis,
                         RegistryChange.newBuilder()
@@ -198,6 +209,11 @@ class ReadingForwardingTest {
                                         .addDeviceIds(DEVICE_ID)
                                         .setDestinationRegion(destination.name)))
                 .getTransferRecords(0);
+        adoptDevice(source, destination, record, timeMillis);
+        return record;
+    }
+
+    private void adoptDevice(Cell source, Cell destination, TransferRecord record, long timeMillis) {
         destination.applyChange(
                 timeMillis,
                 RegistryChange.newBuilder()
