@@ -33,7 +33,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
             private final AtomicBoolean hasRead = new AtomicBoolean();
             private final AtomicBoolean hasPermit = new AtomicBoolean();
 
-            /** The first read has the ClientHello, whose answer is the costly step.  */
+            // The first read has the ClientHello, whose answer is the costly step.
             @Override
             public void onFillable() {
                 if (hasRead.getAndSet(true)) {
@@ -52,7 +52,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
                 }
             }
 
-            /** A fast client's request can be handled within the first read, and must not hold the permit. */
+            // A fast client's request can be handled within the first read, and must not hold the permit.
             @Override
             protected boolean networkFlush(ByteBuffer output) throws IOException {
                 releasePermit();
