@@ -7,6 +7,7 @@ import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * P7: a result row counts every reading of its window that was acknowledged before the version was requested, counts
@@ -26,11 +26,13 @@ final class ReadingCountChecker extends PromiseChecker {
     private static final class Row {
         final int readingCount;
         final long actualWattHours;
+        final long startSeconds;
         int requiredCount;
         int knownCount;
         long knownWattHours;
 
-        Row(int readingCount, long actualWattHours) {
+        Row(int readingCount, long actualWattHours, long startSeconds) {
+            this.startSeconds = startSeconds;
             this.readingCount = readingCount;
             this.actualWattHours = actualWattHours;
         }
@@ -55,7 +57,8 @@ final class ReadingCountChecker extends PromiseChecker {
 
     private final int intervalSeconds;
     private final Map<ResultVersionKey, Version> versions = new HashMap<>();
-    private final Map<String, RoaringBitmap> selectedByEventId = new HashMap<>();
+    /** By event, when a round first added each device. */
+    private final Map<String, Int2LongOpenHashMap> selectedByEventId = new HashMap<>();
 
     ReadingCountChecker(RunFacts facts) {
         super(Promise.P7, facts);
@@ -64,8 +67,11 @@ final class ReadingCountChecker extends PromiseChecker {
 
     @Override
     void checkRound(RoundRecord round) {
-        RoaringBitmap selected = selectedByEventId.computeIfAbsent(round.eventId(), _ -> new RoaringBitmap());
-        round.addedDeviceIds().forEach(deviceId -> selected.add(facts.devices.getIndex(deviceId)));
+        Int2LongOpenHashMap selected =
+                selectedByEventId.computeIfAbsent(round.eventId(), _ -> new Int2LongOpenHashMap());
+        round.addedDeviceIds()
+                .forEach(deviceId ->
+                        selected.mergeLong(facts.devices.getIndex(deviceId), round.committedMicros(), Math::min));
     }
 
     @Override
@@ -75,7 +81,8 @@ final class ReadingCountChecker extends PromiseChecker {
         if (readingCount != null && actualWattHours != null) {
             Version version = versions.computeIfAbsent(ResultVersionKey.fromRow(row), this::createVersion);
             int device = facts.devices.getIndex(row.deviceId());
-            if (version.rows.put(device, new Row(readingCount, actualWattHours)) != null) {
+            if (version.rows.put(device, new Row(readingCount, actualWattHours, findStartSeconds(version, row, device)))
+                    != null) {
                 reportViolation(() -> version.key + " has two rows for device_id=" + row.deviceId());
             }
         }
@@ -97,6 +104,14 @@ final class ReadingCountChecker extends PromiseChecker {
                 all.forEach(other -> checkOverlap(version, other, entry.getIntKey(), entry.getValue()));
             });
         }
+    }
+
+    /** A device that joined late is measured from its stratum's start, which cannot follow its first command. */
+    private long findStartSeconds(Version version, ResultRowRecord row, int device) {
+        Int2LongOpenHashMap selected = selectedByEventId.get(row.eventId());
+        long addedSeconds = selected == null ? 0 : selected.get(device) / RunFacts.MICROS_PER_SECOND;
+        long addedInterval = Math.floorDiv(addedSeconds - version.startSeconds, intervalSeconds);
+        return version.startSeconds + (long) Math.clamp(addedInterval, 0, row.firstInterval()) * intervalSeconds;
     }
 
     private Version createVersion(ResultVersionKey key) {
@@ -131,15 +146,18 @@ final class ReadingCountChecker extends PromiseChecker {
 
     private void addReadings(Version version, int device, AcknowledgedReadingsRow readings) {
         Row row = version.rows.get(device);
+        if (row == null) {
+            return;
+        }
         long startSeconds = readings.firstIntervalStartSeconds();
         long endSeconds = startSeconds + (long) readings.readingCount() * readings.intervalSeconds();
-        long overlapSeconds = Math.min(endSeconds, version.endSeconds) - Math.max(startSeconds, version.startSeconds);
-        if (row == null || overlapSeconds <= 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
+        long overlapSeconds = Math.min(endSeconds, version.endSeconds) - Math.max(startSeconds, row.startSeconds);
+        if (overlapSeconds <= 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
             return;
         }
         long requiredEndSeconds = Math.min(endSeconds, getRequiredEndSeconds(version, device, readings.timeMicros()));
-        row.requiredCount += (int)
-                (Math.max(0, requiredEndSeconds - Math.max(startSeconds, version.startSeconds)) / intervalSeconds);
+        row.requiredCount +=
+                (int) (Math.max(0, requiredEndSeconds - Math.max(startSeconds, row.startSeconds)) / intervalSeconds);
         if (overlapSeconds == endSeconds - startSeconds) {
             row.knownCount += readings.readingCount();
             row.knownWattHours += readings.energyWattHours();
@@ -171,11 +189,11 @@ final class ReadingCountChecker extends PromiseChecker {
     }
 
     private void checkRow(Version version, int device, Row row) {
-        long windowCount = (version.endSeconds - version.startSeconds) / intervalSeconds;
+        long windowCount = (version.endSeconds - row.startSeconds) / intervalSeconds;
         // Some readings of such a device may belong to another event.
         boolean mayShareReadings = selectedByEventId.entrySet().stream()
                 .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
-                        && entry.getValue().contains(device));
+                        && entry.getValue().containsKey(device));
         long minimumCount = mayShareReadings ? 0 : row.requiredCount;
         checkCase(
                 row.readingCount >= minimumCount && row.readingCount <= windowCount,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param actualWattHours the metered energy that the row counts in the event's window
  * @param readingCount the readings that the row counts in the event's window
+ * @param firstInterval the offset in the window from which the device's stratum is measured
  */
 public record ResultRowRecord(
         String eventId,
@@ -16,4 +17,17 @@ public record ResultRowRecord(
         String deviceId,
         @JsonProperty("shed_wh") @Nullable Double shedWattHours,
         @JsonProperty("actual_wh") @Nullable Long actualWattHours,
-        @Nullable Integer readingCount) {}
+        @Nullable Integer readingCount,
+        int firstInterval) {
+    /** Describes a row that is measured over the whole window. */
+    public ResultRowRecord(
+            String eventId,
+            String region,
+            int version,
+            String deviceId,
+            @Nullable Double shedWattHours,
+            @Nullable Long actualWattHours,
+            @Nullable Integer readingCount) {
+        this(eventId, region, version, deviceId, shedWattHours, actualWattHours, readingCount, 0);
+    }
+}

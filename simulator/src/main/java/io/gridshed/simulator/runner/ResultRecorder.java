@@ -99,7 +99,12 @@ final class ResultRecorder {
                 row.participant().deviceId(),
                 (double) row.shedWh(),
                 hasBaseline ? row.meteredWh() : null,
-                hasBaseline ? row.countMeasuredIntervals(manifest.parameters()) : null);
+                hasBaseline ? row.countMeasuredIntervals(manifest.parameters()) : null,
+                Math.max(
+                        0,
+                        manifest.parameters()
+                                .resolveEventFacts()
+                                .findFirstInterval(row.participant().stratum())));
     }
 
     private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {

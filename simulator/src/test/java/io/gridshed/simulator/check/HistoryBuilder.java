@@ -257,6 +257,12 @@ final class HistoryBuilder {
                 new ResultRowRecord(eventId, "north", 1, "n1", shedWattHours, actualWattHours, readingCount));
     }
 
+    HistoryBuilder addLateResultRow(int readingCount, int firstInterval) {
+        return addRecord(
+                HistoryFile.RESULT_ROWS,
+                new ResultRowRecord("E1", "north", 1, "n1", 10.0, 30L, readingCount, firstInterval));
+    }
+
     HistoryBuilder acknowledgeReadings(double seconds, int firstInterval, int count, long wattHours) {
         history.appendRow(
                 HistoryTables.ACKNOWLEDGED_READINGS,

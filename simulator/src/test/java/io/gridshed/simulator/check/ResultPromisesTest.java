@@ -30,6 +30,25 @@ class ResultPromisesTest {
         }
 
         @Test
+        void requiresTheReadingsOfALateDeviceFromItsStratumsStartOrItsFirstCommand() {
+            createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(130, "north", 1, "n1")
+                    .addLateResultRow(2, 1)
+                    .assertKeeps(Promise.P7);
+            createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(130, "north", 1, "n1")
+                    .addLateResultRow(1, 1)
+                    .assertViolates("reading_count=1, but 2", Promise.P7);
+            createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(30, "north", 1, "n1")
+                    .addLateResultRow(2, 1)
+                    .assertViolates("reading_count=2, but 3", Promise.P7);
+        }
+
+        @Test
         void detectsLostReading() {
             createMeteredHistory(200)
                     .addResultRow("E1", 10, 30, 2)
