@@ -36,9 +36,22 @@ import picocli.CommandLine.Spec;
                 "Time emergencies, cancels, medical exemptions, token revocations and device logins on a quiet"
                         + " cluster, and then under an open-loop operator load. Exits with 1 if one of them fails or a node exits.")
 final class OverloadCommand implements Callable<Integer> {
-    /** Without link outages, so that the device of a medical exemption is online. */
+    /**
+     * Without link outages, so that the device of a medical exemption is online, and without delays between servers,
+     * whose proxies would stop during each garbage collection of this process.
+     */
     private static final Benchmark FLEET = new Benchmark(
-            "overload", "peak-event", Map.of("telemetry.history_h", "0", "network.device_outages.rate_per_h", "0"));
+            "overload",
+            "peak-event",
+            Map.of(
+                    "telemetry.history_h",
+                    "0",
+                    "network.device_outages.rate_per_h",
+                    "0",
+                    "network.intra_site_round_trip_ms",
+                    "0",
+                    "network.center_region_round_trip_ms",
+                    "{}"));
 
     @Spec
     private CommandSpec command;
