@@ -15,6 +15,7 @@
 | 63491 (f3850a0) | **P4.** An OpenADR event is replaced after the backup. The restored center refuses its amendments, and answers its `DELETE` with 200 while a cut-off region still runs the replacement. | The restore links the event to its replacements. | `RestoreTest` |
 | The same trace | Of two concurrent `PUT` requests, the first took effect and was told that an operator had cancelled the event. | A replaced dispatch event no longer counts as cancelled. | None |
 | 55877 (7099614), 1 of 56,700 | A restored center repeats an adoption after the backup's own adoption and release. The periods of ownership are then out of order, and readings go to the wrong region. | A period never begins before the previous one ends. | `ReadingForwardingTest` |
+| 98366 (7099614), 1 of 76,200 | **P6.** An exempt device is on its way to a cut-off region. Its source is rebuilt, and then the center is restored from an earlier backup. No site holds the exemption any more. | A rebuilt cell also gets the restrictions of devices in transit. | `RestoreTest` |
 | 7 and 9 | A batch with two restrictions of one event's devices halts every node of the region. It was minutes old, and was noticed by other means at the same time. | 43151a0 | |
 | 13 of the first 60 | The new task runner took a fence's rejection, and a lost quorum in an OpenADR step, for defects. Each rebuild would have raised an alert. | Both are transient. | `SimulationTest` |
 

@@ -187,6 +187,13 @@ public final class Outbox {
                         item.getAdoption().getRecordsList().stream().map(TransferRecord::getDevice)));
     }
 
+    /** Streams the records of the adoptions that the region has yet to confirm. */
+    Stream<DeviceRecord> streamAdoptedRecords(String region) {
+        return getItems(region).values().stream()
+                .flatMap(item -> item.getAdoption().getRecordsList().stream())
+                .map(TransferRecord::getDevice);
+    }
+
     static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
         return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArray(), "committed_records")
                 .getDevicesList();

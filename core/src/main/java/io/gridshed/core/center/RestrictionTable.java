@@ -189,6 +189,12 @@ public final class RestrictionTable {
 
     /** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */
     void sendAllRestrictions(String region) {
+        // The lost cell may have been the only one with the restrictions of a device that is on its way to another.
+        RoaringBitmap inTransit = directory.findDevices(cells.getRegions().stream()
+                .filter(other -> entryVersion.getAsInt() > 1 && !other.equals(region))
+                .flatMap(outbox::streamAdoptedRecords)
+                .map(DeviceRecord::getDeviceId)
+                .toList());
         RemoveRestrictions.Builder removals = RemoveRestrictions.newBuilder();
         for (RestrictionRecord record : listRestrictions()) {
             String restrictionId = record.getRestriction().getRestrictionId();
@@ -198,6 +204,14 @@ public final class RestrictionTable {
             }
             RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
             sendRestriction(record.getRestriction(), devices, region, "");
+            if (RoaringBitmap.intersects(devices, inTransit)) {
+                Restriction.Builder part =
+                        record.getRestriction().toBuilder().clearHomeIds().clearDeviceIds();
+                RoaringBitmap.and(devices, inTransit).stream()
+                        .mapToObj(directory::getDeviceId)
+                        .forEach(part::addUnownedDeviceIds);
+                outbox.addChange(region, "", RegistryChange.newBuilder().setAddRestriction(part));
+            }
             if (record.hasNarrowing()) {
                 sendNarrowing(record.getNarrowing(), devices, region);
             }

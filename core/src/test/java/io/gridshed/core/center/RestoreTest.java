@@ -242,6 +242,26 @@ class RestoreTest {
     }
 
     @Test
+    void keepsTheExemptionOfAMovingDeviceWhenItsSourceAndThenTheCenterAreLost() {
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        Backup backup = takeBackup();
+        addExemption("medical", "d0");
+        fixture.deliverAllItems();
+        releaseDevice("d0", "south");
+        fixture.deliverNextItem("north");
+        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(fixture.createCell("north", "rebuilt")));
+        fixture.sendEpoch("north");
+        while (fixture.deliverNextItem("north")) {
+            fixture.nowMillis++;
+        }
+
+        restoreSites(backup, Set.of(CENTER));
+
+        assertThat(fixture.findOwners("d0")).singleElement().matches(region -> fixture.isExempt(region, "d0"));
+    }
+
+    @Test
     void recoversARemovalFromACellThatWasRebuiltAfterIt() {
         fixture.importDevices("north", "", "d0");
         fixture.deliverAllItems();
