@@ -2,7 +2,9 @@ package io.gridshed.replication.raft;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,7 +24,8 @@ final class FollowerAppender extends GrpcLogAppender {
     private static final long ACTIVE_POLL_MILLIS = 5;
     private static final long IDLE_POLL_MILLIS = 100;
 
-    private final Runnable snapshotProgressListener;
+    private final SnapshotStore snapshots;
+    private final Consumer<Throwable> fatalErrorHandler;
     private volatile long announcedCommitIndex = NO_INDEX;
     private volatile Timestamp lastProgressTime = Timestamp.currentTime();
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
@@ -31,9 +34,11 @@ final class FollowerAppender extends GrpcLogAppender {
             RaftServer.Division division,
             LeaderState leaderState,
             FollowerInfo follower,
-            Runnable snapshotProgressListener) {
+            SnapshotStore snapshots,
+            Consumer<Throwable> fatalErrorHandler) {
         super(division, leaderState, follower);
-        this.snapshotProgressListener = snapshotProgressListener;
+        this.snapshots = snapshots;
+        this.fatalErrorHandler = fatalErrorHandler;
     }
 
     @Override
@@ -89,8 +94,14 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String requestId, SnapshotInfo snapshot) {
+        try {
+            snapshots.prepareTransfer();
+        } catch (IOException e) {
+            fatalErrorHandler.accept(e);
+            throw new UncheckedIOException(e);
+        }
         return Iterables.transform(super.newInstallSnapshotRequests(requestId, snapshot), request -> {
-            snapshotProgressListener.run();
+            snapshots.recordTransferProgress();
             return request;
         });
     }

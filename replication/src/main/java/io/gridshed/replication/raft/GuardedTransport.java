@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -24,6 +25,7 @@ final class GuardedTransport implements ServerFactory {
     private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
+    private final Consumer<Throwable> fatalErrorHandler;
     private final AppendSerializer serializer = new AppendSerializer();
     private volatile Timestamp leaderContactTime = Timestamp.currentTime();
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
@@ -33,12 +35,14 @@ final class GuardedTransport implements ServerFactory {
             VoteFilter voteFilter,
             ElectionDeadline electionDeadline,
             ReplicaDirectory directory,
-            SnapshotStore snapshots) {
+            SnapshotStore snapshots,
+            Consumer<Throwable> fatalErrorHandler) {
         this.grpcFactory = grpcFactory;
         this.voteFilter = voteFilter;
         this.electionDeadline = electionDeadline;
         this.directory = directory;
         this.snapshots = snapshots;
+        this.fatalErrorHandler = fatalErrorHandler;
     }
 
     @Override
@@ -48,7 +52,7 @@ final class GuardedTransport implements ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-        var appender = new FollowerAppender(division, leaderState, follower, snapshots::recordTransferProgress);
+        var appender = new FollowerAppender(division, leaderState, follower, snapshots, fatalErrorHandler);
         appenders.put(follower.getId(), appender);
         return appender;
     }

@@ -213,7 +213,8 @@ public final class RaftLog implements ReplicatedLog {
                 voteFilter,
                 new ElectionDeadline(options.tuning().electionTimeout().multipliedBy(2), Ticker.systemTicker()),
                 directory,
-                snapshots);
+                snapshots,
+                this::failLog);
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
 
         // A voter on an empty directory learns the membership from a leader, so it can never found a group.

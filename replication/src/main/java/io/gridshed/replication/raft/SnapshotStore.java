@@ -38,6 +38,9 @@ final class SnapshotStore implements StateMachineStorage {
     private static final String DATA_DIRECTORY = "data";
     private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A transfer to a follower that is down starts again five times a second. */
+    private static final Duration VERIFICATION_INTERVAL = Duration.ofMinutes(1);
+
     /** Ratis sends only files below this directory. */
     private final Path publishedDirectory;
 
@@ -46,6 +49,8 @@ final class SnapshotStore implements StateMachineStorage {
     private final Path receivedDirectory;
     private volatile @Nullable Published latest;
     private volatile @Nullable Timestamp lastTransferTime;
+
+    private volatile Timestamp nextVerificationTime = Timestamp.currentTime();
 
     private record Published(Path directory, SnapshotManifest manifest, SnapshotInfo info) {}
 
@@ -139,8 +144,13 @@ final class SnapshotStore implements StateMachineStorage {
         return snapshot.manifest().getIndex();
     }
 
-    /** Syncs a completely received snapshot, which Ratis does not do before it discards the log. */
+    /** Verifies and syncs a completely received snapshot, which Ratis does not do before it discards the log. */
     void syncReceivingDirectory() throws IOException {
+        for (Path path : DurableFiles.listTree(receivingDirectory)) {
+            if (Files.exists(path.resolve(MANIFEST_FILE))) {
+                verifyFiles(loadSnapshot(path).manifest(), path.resolve(DATA_DIRECTORY));
+            }
+        }
         DurableFiles.syncTree(receivingDirectory);
     }
 
@@ -162,6 +172,26 @@ final class SnapshotStore implements StateMachineStorage {
         }
         Files.delete(receivedDirectory);
         DurableFiles.deleteTree(receivingDirectory);
+    }
+
+    /** Throws if the newest snapshot is corrupt, so that the sender stops instead of every replica that receives it. */
+    void prepareTransfer() throws IOException {
+        recordTransferProgress();
+        Published snapshot = Objects.requireNonNull(latest);
+        if (nextVerificationTime.elapsedTimeMs() < 0) {
+            return;
+        }
+        try {
+            verifyFiles(
+                    loadSnapshot(snapshot.directory()).manifest(),
+                    snapshot.directory().resolve(DATA_DIRECTORY));
+            nextVerificationTime = Timestamp.currentTime().addTimeMs(VERIFICATION_INTERVAL.toMillis());
+        } catch (IOException e) {
+            // A newer snapshot deletes this one's files, and the end of a leadership interrupts the read.
+            if (snapshot.equals(latest) && !Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+        }
     }
 
     void recordTransferProgress() {
@@ -200,6 +230,7 @@ final class SnapshotStore implements StateMachineStorage {
         Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncPath(publishedDirectory);
         latest = loadSnapshot(target);
+        nextVerificationTime = Timestamp.currentTime();
     }
 
     private synchronized void deleteOlderSnapshots() throws IOException {

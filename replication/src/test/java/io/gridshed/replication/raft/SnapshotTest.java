@@ -106,6 +106,27 @@ class SnapshotTest {
     }
 
     @Test
+    void leaderStopsInsteadOfSendingItsCorruptSnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
+            appendUntilCompacted(group, 3);
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            group.stopNodes(follower);
+            group.eraseDisk(follower);
+            // An export has hard links to the files of the newest snapshot.
+            Path export = directory.resolve("export");
+            TestGroup.getResult(group.getLog(leader).exportSnapshot(export));
+            replaceText(export.resolve("nested/values"), "value 1", "value 9");
+
+            group.startNodes(follower);
+
+            awaitCondition().until(() -> group.getFatalError(leader) != null || group.getFatalError(follower) != null);
+            assertThat(group.getFatalError(follower)).isNull();
+            assertThat(group.getFatalError(leader)).hasMessageContaining("does not match its checksum");
+        }
+    }
+
+    @Test
     void refusesToStartOnCorruptLogEntry() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
             group.appendValue(0, "cancel E1");
