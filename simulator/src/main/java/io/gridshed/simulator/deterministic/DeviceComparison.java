@@ -26,7 +26,9 @@ final class DeviceComparison extends RequestSource {
                     CENTER,
                     home.deviceId,
                     device -> fetchDevice(device.region(), home.deviceId, regional -> {
-                        List<String> reasons = requireNonNull(regional.live()).exemptions().stream()
+                        List<String> reasons = requireNonNull(
+                                        requireNonNull(regional.live()).exemptions())
+                                .stream()
                                 .map(exemption -> Strings.nullToEmpty(exemption.reason()))
                                 .toList();
                         List<String> differences = model.exemptions.compareExemptions(
