@@ -372,6 +372,10 @@ final class CenterRecovery {
             }
         }
         copiesByEventId.forEach(this::mergeEvent);
+        // A cell's restore cancels its events and forgets their later revisions, which must not be issued again.
+        copiesByEventId.forEach((eventId, copies) -> Maps.filterValues(copies, RegionEvent::isCancelledLocally)
+                .forEach((region, copy) ->
+                        center.getEvents().recordLocalCancel(eventId, region, copy.getHardEndMillis())));
     }
 
     /** Closes the events that the backup has running, but that were over when the cell was rebuilt. */

@@ -262,6 +262,18 @@ class RestoreTest {
     }
 
     @Test
+    void recoversARegionalCancelWithoutMergingLocalActions() {
+        createEvent("E1");
+        Backup backup = takeBackup();
+        restoreSites(backup, Set.of("north"));
+
+        restoreSites(backup, Set.of(CENTER));
+
+        assertThat(getEvent("E1").getSharesOrThrow("north").getIsCancelledLocally())
+                .isTrue();
+    }
+
+    @Test
     void recoversARemovalFromACellThatWasRebuiltAfterIt() {
         fixture.importDevices("north", "", "d0");
         fixture.deliverAllItems();
