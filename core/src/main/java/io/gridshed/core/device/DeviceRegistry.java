@@ -3,6 +3,7 @@ package io.gridshed.core.device;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -44,6 +45,9 @@ public interface DeviceRegistry {
 
     /** Returns the time of the adoption to which {@link #getFormerRegion} refers, or 0 if there is none. */
     long getNextAdoptionMillis(int deviceIndex, long timeMillis);
+
+    /** Returns each region from which this one has adopted the device, oldest first. */
+    List<String> listFormerRegions(int deviceIndex);
 
     /** Returns the region to which the device moved, or the empty string if it is owned or was removed. */
     String getDestinationRegion(int deviceIndex);

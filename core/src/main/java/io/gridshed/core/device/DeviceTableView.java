@@ -5,6 +5,7 @@ import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.util.List;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -74,6 +75,15 @@ public final class DeviceTableView implements DeviceRegistry {
         Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
         int period = findNextPeriod(ownership, timeMillis);
         return period == NO_PERIOD ? "" : ownership.getSourceRegions(period);
+    }
+
+    @Override
+    public List<String> listFormerRegions(int deviceIndex) {
+        return table.get().findOwnership(deviceIndex).stream()
+                .flatMap(ownership -> ownership.getSourceRegionsList().stream())
+                .filter(region -> !region.isEmpty())
+                .distinct()
+                .toList();
     }
 
     @Override

@@ -16,10 +16,8 @@ import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Describes one device from committed state and observations. */
 final class DeviceStatusReader {
@@ -56,7 +54,7 @@ final class DeviceStatusReader {
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
                 .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
                 .addAllCommands(findCommands(deviceIndex))
-                .addAllFormerRegions(findFormerRegions(deviceIndex));
+                .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
         findCurtailment(deviceIndex, desired, status.getCommandsList(), nowMillis)
                 .ifPresent(status::setCurtailment);
         long measurement = observations.getMeasurement(deviceIndex);
@@ -99,19 +97,6 @@ final class DeviceStatusReader {
     boolean isCurtailed(int deviceIndex) {
         long measurement = observations.getMeasurement(deviceIndex);
         return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
-    }
-
-    private Set<String> findFormerRegions(int deviceIndex) {
-        DeviceRegistry registry = state.getRegistry();
-        Set<String> regions = new LinkedHashSet<>();
-        for (long adoptionMillis = registry.getNextAdoptionMillis(deviceIndex, 0);
-                adoptionMillis != 0;
-                adoptionMillis = registry.getNextAdoptionMillis(deviceIndex, adoptionMillis)) {
-            regions.add(registry.getFormerRegion(deviceIndex, adoptionMillis - 1));
-        }
-        regions.add(registry.getFormerRegion(deviceIndex, registry.getLastAdoptionMillis(deviceIndex) - 1));
-        regions.remove("");
-        return regions;
     }
 
     /**

@@ -167,6 +167,8 @@ class ReadingForwardingTest {
         south.uploadChunk(ALL_READINGS);
 
         assertThat(south.readValues()).containsExactly(2, 3, 4, 5, 6, 7);
+        assertThat(south.getState().getRegistry().listFormerRegions(south.getDeviceIndex()))
+                .containsExactly("north");
     }
 
     @Test
