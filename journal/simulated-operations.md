@@ -37,3 +37,39 @@ Each of these allowances was added after a seed failed:
 
 A paused sender is one delayed request, not a stopped process. Pausing a whole node at a random time rarely hits the
 microseconds between reading the state and writing the request.
+
+## Reverted fixes
+
+Each patch in `simulator/reverts` ran at 767c498 from seed 1 and from seed 601 until a seed failed. Those that 1,200 seeds did not
+find ran in six more ranges. No schedule was written for any fault, and every failing seed passes without its patch.
+
+| Patch | Seeds needed, per range | First violation |
+|---|---|---|
+| `hard-end-after-cancel` | 1, 1 | Hard end |
+| `concurrent-imports` | 2, 5 | Attributes |
+| `home-coverage-retained` | 7, 3 | P6 |
+| `replaced-unit-opt-out` | 10, 2 | Convergence |
+| `openadr-replacement` | 2, 19 | P4 |
+| `hard-end-after-regional-cancel` | 27, 22 | Hard end |
+| `regional-removal` | 83, 3 | P6 |
+| `release-before-redirect` | 107, 35 | P4 |
+| `removed-device-exemption` | 23, 126 | P6 |
+| `paused-center-revives-event` (all three defences) | 5, 159 | P4 |
+| `refused-extension` | 140, 31 | End |
+| `regional-version-reused` | 7, over 600 | P8 |
+| `imports-in-commit-order` | 511, over 600 | P6 |
+| `key-reused-after-rebuild` | 4 finds in 2,714 | P6 |
+| `double-credit-after-restore` | 1 find in 4,579 | P7 |
+
+**Seven were not found** in 4,600 to 5,100 seeds each. The reasons are our guesses, not measurements:
+
+| Patch | What it needs |
+|---|---|
+| `closed-events-at-rebuild` | Two other defences hide it, except after two losses |
+| `coverage-after-center-restore`, `removal-after-rebuild-and-restore`, `stale-home-in-restored-cell` | Four or five steps in order, on one device, around one backup |
+| `double-credit-after-rebuild` | A result that is read before the loss, and the same readings again after it |
+| `revoked-key-in-former-region` | A device with unsent readings that is offline through a move and a rotation |
+| `removed-device-readings` | An outage of over a minute across a removal. The last 3,900 seeds ran at 7099614, where re-enrollment waits for the device's return |
+
+The first workload found 10 of the 22 in 300 seeds. We then added readings imports, one busy device and early `pending` answers in
+some seeds, and required a release before every redirect instead of only after a cancel. We did not measure these separately.
