@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 public final class ConnectionBudget<C> {
     private static final int MIN_RESERVED_FILE_COUNT = 512;
     private static final int MAX_PENDING_COUNT = 1000;
+    private static final UnixOperatingSystemMXBean SYSTEM =
+            (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
     private final Supplier<Limits> limitsSupplier;
     private final Duration loginTimeout;
@@ -65,8 +67,8 @@ public final class ConnectionBudget<C> {
 
     /** Returns this process's present limit, which an administrator can change while it runs. */
     public static int readOpenFileLimit() {
-        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return (int) Math.min(system.getMaxFileDescriptorCount(), Integer.MAX_VALUE);
+
+        return (int) Math.min(SYSTEM.getMaxFileDescriptorCount(), Integer.MAX_VALUE);
     }
 
     public void addConnection(C connection) {
@@ -86,8 +88,14 @@ public final class ConnectionBudget<C> {
     }
 
     /** As {@link #tryActivate(Object)}, but only while less than {@code budgetFraction} of the budget is in use. */
-    public synchronized boolean tryActivate(C connection, double budgetFraction) {
-        if (activeConnections.size() >= budgetFraction * limitsSupplier.get().authenticatedCount()
+    public boolean tryActivate(C connection, double budgetFraction) {
+        // Reading the limits is a system call, which must not hold the lock that every request takes.
+        return tryActivateBelow(
+                connection, budgetFraction * limitsSupplier.get().authenticatedCount());
+    }
+
+    private synchronized boolean tryActivateBelow(C connection, double maxActiveCount) {
+        if (activeConnections.size() >= maxActiveCount
                 || (pendingSinceNanos.remove(connection) == null && !idleConnections.remove(connection))) {
             return false;
         }
@@ -115,11 +123,10 @@ public final class ConnectionBudget<C> {
 
     /** Closes the connections past their login timeout or above the present limits. Call this every second. */
     public void closeExcessConnections() {
-        removeExcessConnections().forEach(closer);
+        removeExcessConnections(limitsSupplier.get()).forEach(closer);
     }
 
-    private synchronized List<C> removeExcessConnections() {
-        Limits limits = limitsSupplier.get();
+    private synchronized List<C> removeExcessConnections(Limits limits) {
         List<C> excess = new ArrayList<>();
         while (idleConnections.size() + activeConnections.size() > limits.authenticatedCount()) {
             excess.add(idleConnections.isEmpty() ? activeConnections.removeLast() : idleConnections.removeFirst());
