@@ -56,6 +56,38 @@ rebound needs offsetting. Credit for *measured* rebound would let releases fund 
 from the event's revisions alone. The limit does not lower the capacity that the center sees: it is proportional to the share, so
 moving share away would lower it again.
 
+## Large decreases
+
+A decrease by 90% dipped to 77% of the new target. We blamed the uncertainty of the releases. Traces showed three causes:
+
+1. Releases took more effect than the extreme forecast allowed, by an amount that is small against the old target and large against the new.
+2. The weight of a drift sample and the threshold for additions were relative to the new target. The drift stayed frozen
+   while the rebound grew, and the shed remained 10% to 30% short for over 10 minutes.
+3. The limit's allowance ended at once after an hour. The forced releases rebounded: on `physical` the shed fell to 12% of the
+   target after a decrease by 80%, and to -314% after one by 90%. No test had run that long after such a decrease.
+
+All three now use the old target's excess over 2.5 times the new one, which is 0 for decreases up to 60%. The outputs of
+`FieldStudy field 200000 11 11 history trace`, and of decreases by 10% and 50% on three fleets, are unchanged. The excess depends
+on revisions alone, so no measurement lifts the limit. The price is a limit that stays high for four hours, and slower settling.
+
+| `field`, 1M devices, seed 1 | 90% at minute 20 | 95% at 20 | 98% at 20 | 90% at 5 | 95% at 10 |
+|---|---|---|---|---|---|
+| Lowest shed before | 81% | 60% | -7% | 75% | 17% |
+| After | 102% | 106% | 115% | 89.7% | 61% |
+
+| Attempt | Lowest shed |
+|---|---|
+| None (200,000 devices; 90% with seed 2, 95% with seed 1) | 82%, 71% |
+| Only the drift's weight | 85%, 74% |
+| Only a reserve of half the outstanding releases | 86%, 82% |
+| Both | 96%, 107% |
+| A further reserve of 1.5 delays of drift (50,000 devices, 95%) | 77% instead of 61%, but the shed then stayed at 120-160%. Rejected |
+| The excess weighted by 0.4, 1 and 2.5 (100,000 devices, 95% at minute 10) | 37%, 57%, 64%. We chose 1: with 2.5, additions are allowed at about 5 times the target after a decrease by 90%, which had failed before |
+
+Early decreases remain open: at minute 10, those by 80% and 85% dip to 89% and 86% (before: 82% and 75%).
+Released thermostats restart over 20 minutes, longer than releases are tracked, and the shed
+crosses the target while it falls by 30% to 60% of it per minute. A fix probably needs a forecast of those restarts.
+
 ## Dead meters
 
 With half of the thermostats reporting 0, the shed is about 180% and is reported as 100%. Qualification on history removes
@@ -68,3 +100,9 @@ Its thresholds come from that arithmetic, and were not tested on a mild day.
 A fixed lead would curtail instant fleets early for nothing, and no lead misses "by 17:00" in a fleet's first event. The
 only enrolled hint is the metering kind, so runtime-only devices lead by 3.5 minutes until an event has measured them. An event
 that takes devices from another sees them respond at once, which shortens the next lead; this is not corrected.
+
+The center does not know the lead, so it accepts a later start after devices have begun. A refusal there would not suffice, since
+an amend can also reach a region late. The region already handles both: it reissues the commands with the later begin, waives nothing
+after the original begin, and starts the ramp-in at it (`PostponedStartTest`). That test first verified 15% too little ramp-in shed.
+This was sampling error: six seeds at 3,000 devices were off by -15% to +14%, and three at 20,000 by -3.6% to +2.5%. The
+ramp-in spans the whole postponement, and the devices' duration limits keep counting through it.

@@ -55,9 +55,13 @@ public final class CommandedLoad {
                 break;
             }
         }
+        // Releases at the limit would add their own rebound to that of a large decrease, so its allowance expires
+        // gradually.
+        double decreaseWatts =
+                Math.max(highestWatts - targetWatts, LargeDecrease.computeExcessWatts(event, nowMillis, settings));
         return resolveLimitPercent(event.getSpec().getCommandLimitPercent())
                 / 100.0
-                * (targetWatts + REBOUND_ALLOWANCE_FRACTION * (highestWatts - targetWatts));
+                * (targetWatts + REBOUND_ALLOWANCE_FRACTION * decreaseWatts);
     }
 
     double getAssignedWatts() {

@@ -38,6 +38,9 @@ final class FeedbackController {
 
     private static final double RELEASE_MARGIN_HOURS = 0.25;
 
+    /** After a large decrease, rounds aim above the target by up to this share of the outstanding releases. */
+    private static final double RESERVE_FRACTION = 0.4;
+
     /** After a longer gap between rounds, such as an outage, the old drift says nothing. */
     private static final int MAXIMUM_GAP_ROUNDS = 6;
 
@@ -45,17 +48,26 @@ final class FeedbackController {
     private final ShedEstimate estimate;
     private final SettlingModel.Forecast settling;
     private final double driftWattsPerSecond;
+    private final double excessDecreaseWatts;
+    private final double reserveWatts;
 
+    /** @param excessDecreaseWatts the result of {@link LargeDecrease#computeExcessWatts} */
     FeedbackController(
             DispatchSettings settings,
             ControllerState previous,
             ShedEstimate estimate,
             SettlingModel.Forecast settling,
             double targetWatts,
+            double excessDecreaseWatts,
             long nowMillis) {
         roundIntervalSeconds = settings.roundInterval().toMillis() / 1000.0;
         this.estimate = estimate;
         this.settling = settling;
+        this.excessDecreaseWatts = excessDecreaseWatts;
+        // Forecast errors are proportional to this scale. It equals the target, except after a large decrease.
+        double scaleWatts = targetWatts + excessDecreaseWatts;
+        reserveWatts =
+                RESERVE_FRACTION * settling.releases().maximumWatts() * excessDecreaseWatts / Math.max(1, scaleWatts);
         double elapsedSeconds = (nowMillis - previous.getTimeMillis()) / 1000.0;
         // A prediction without settling curves, as release 0.1.0 logged it, is not comparable with this one.
         if (!previous.hasPredictedWatts()
@@ -66,7 +78,7 @@ final class FeedbackController {
         }
         // After a large adjustment, the surprise is mostly an error in the expected effect of that adjustment.
         double adjustmentRatio = (previous.getAdjustmentWatts() + estimate.departedWatts())
-                / Math.max(1, LARGE_ADJUSTMENT_FRACTION * targetWatts);
+                / Math.max(1, LARGE_ADJUSTMENT_FRACTION * scaleWatts);
         // The drift is extrapolated over the response delay, which amplifies its noise unless it is smoothed as long.
         double weight = DRIFT_SMOOTHING
                 / (1 + adjustmentRatio * adjustmentRatio)
@@ -130,7 +142,8 @@ final class FeedbackController {
      *
      * @param eventHours the time since the event's first devices began, in preview intervals
      */
-    double getCorrectionWatts(double targetWatts, double eventHours) {
+    double getCorrectionWatts(double requestedWatts, double eventHours) {
+        double targetWatts = requestedWatts + reserveWatts;
         // An addition must not exceed the target at the horizon either, before the distant releases have taken effect.
         double distantLossWatts = Math.max(
                 0, settling.releases().getDistantWatts() - settling.additions().getDistantWatts());
@@ -142,7 +155,10 @@ final class FeedbackController {
 
         double deadbandWatts = Math.max(
                 DEADBAND_TARGET_FRACTION * targetWatts, DEADBAND_STANDARD_ERRORS * estimate.standardErrorWatts());
-        if (additionWatts > deadbandWatts && getPresentShedWatts() < ADDITION_SHED_RATIO * targetWatts) {
+        // After a large decrease the shed falls so fast, relative to the target, that additions must begin earlier.
+        double additionThresholdWatts =
+                ADDITION_SHED_RATIO * targetWatts + (ADDITION_SHED_RATIO - 1) * excessDecreaseWatts;
+        if (additionWatts > deadbandWatts && getPresentShedWatts() < additionThresholdWatts) {
             return additionWatts;
         }
         return releaseWatts > deadbandWatts ? -releaseWatts : 0;

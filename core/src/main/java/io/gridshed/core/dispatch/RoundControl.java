@@ -86,7 +86,13 @@ final class RoundControl {
 
     private void controlShed(ShedEstimate estimate) {
         var controller = new FeedbackController(
-                settings, event.controllerState(), estimate, inputs.settling(), targetWatts, nowMillis);
+                settings,
+                event.controllerState(),
+                estimate,
+                inputs.settling(),
+                targetWatts,
+                LargeDecrease.computeExcessWatts(event, nowMillis, settings),
+                nowMillis);
         boolean isLimited = targetWatts > 0 && applyCorrection(controller);
         controller.saveState(controllerState, decision.getAdjustmentWatts());
         // Additions that may still settle count in full, so that the center moves no share because of a delay.

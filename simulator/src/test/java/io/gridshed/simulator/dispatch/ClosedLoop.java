@@ -103,10 +103,11 @@ final class ClosedLoop {
     }
 
     void amendCommandLimit(String eventId, int limitPercent) {
-        deliverSpec(
-                specs.get(eventId).toBuilder().setCommandLimitPercent(limitPercent),
-                Maps.transformValues(
-                        regions, region -> region.getEvent(eventId).getSpec().getTargetWatts()));
+        deliverWithSameShares(specs.get(eventId).toBuilder().setCommandLimitPercent(limitPercent));
+    }
+
+    void amendStart(String eventId, int startSeconds) {
+        deliverWithSameShares(specs.get(eventId).toBuilder().setStartMillis(originMillis + startSeconds * 1000L));
     }
 
     void cancelEvent(String eventId, int rampSeconds) {
@@ -172,6 +173,14 @@ final class ClosedLoop {
                             event.isRunning() && !event.rounds().isEmpty());
                 }))
                 .ifPresent(shares -> deliverSpec(spec.toBuilder(), shares));
+    }
+
+    private void deliverWithSameShares(EventSpec.Builder spec) {
+        deliverSpec(
+                spec,
+                Maps.transformValues(
+                        regions,
+                        region -> region.getEvent(spec.getEventId()).getSpec().getTargetWatts()));
     }
 
     private void deliverSpec(EventSpec.Builder spec, Map<String, Long> shares) {

@@ -32,6 +32,10 @@ final class LoopDevice {
         if (state.action() instanceof Action.Release release) {
             endMillis = Math.min(endMillis, release.releaseAtMillis());
         } else {
+            if (isCurtailed && isPostponedBy(state, nowMillis)) {
+                appliance.endCurtailment();
+                isCurtailed = false;
+            }
             curtailment = state;
             endMillis = state.expiresAtMillis();
         }
@@ -55,6 +59,12 @@ final class LoopDevice {
             }
         }
         advanceAppliance(nowMillis);
+    }
+
+    private boolean isPostponedBy(DesiredState state, long nowMillis) {
+        return curtailment != null
+                && curtailment.eventId().equals(state.eventId())
+                && state.notBeforeMillis() > nowMillis;
     }
 
     private void advanceAppliance(long untilMillis) {

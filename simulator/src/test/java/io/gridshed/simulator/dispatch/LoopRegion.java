@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.readings.MeterSurveyor;
@@ -104,6 +105,11 @@ final class LoopRegion {
 
     void applyRound(RoundEntry round) {
         applyEntry(createEntry().setRound(round));
+    }
+
+    void commitWaivers() {
+        UsageWaivers.planWaivers(state, observations, () -> nowMillis)
+                .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
     }
 
     void applyChange(RegistryChange.Builder change) {

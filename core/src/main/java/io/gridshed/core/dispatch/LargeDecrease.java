@@ -1,0 +1,41 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionEvent;
+
+/**
+ * Detects a decrease whose rebound exceeds the new target. Forecast errors, and the commands that offset the rebound,
+ * are then proportional to the decrease instead of the target.
+ */
+final class LargeDecrease {
+    /** A decrease is large if the earlier target exceeds this multiple of the present one, that is, above 60%. */
+    private static final double MINIMUM_TARGET_RATIO = 2.5;
+
+    /** An earlier target counts in full for one preview interval, and falls to 0 over this many further ones. */
+    private static final double EXPIRY_HOURS = 3;
+
+    private LargeDecrease() {}
+
+    /**
+     * Returns by how much the recent targets of {@code event} exceed {@link #MINIMUM_TARGET_RATIO} times its present one,
+     * or 0. It depends only on the event's revisions.
+     */
+    static double computeExcessWatts(RegionEvent event, long nowMillis, DispatchSettings settings) {
+        long beginMillis = CommandTimes.getPlannedBeginMillis(event);
+        double thresholdWatts = MINIMUM_TARGET_RATIO * event.getSpec().getTargetWatts();
+        double excessWatts = 0;
+        long replacedMillis = nowMillis;
+        for (EventRevision revision : event.revisions().reversed()) {
+            double ageHours = (double) (nowMillis - replacedMillis)
+                    / settings.previewInterval().toMillis();
+            double weight = Math.clamp(1 - (ageHours - 1) / EXPIRY_HOURS, 0, 1);
+            excessWatts = Math.max(excessWatts, weight * (revision.spec().getTargetWatts() - thresholdWatts));
+            if (revision.timeMillis() <= beginMillis) {
+                break;
+            }
+            replacedMillis = revision.timeMillis();
+        }
+        return excessWatts;
+    }
+}

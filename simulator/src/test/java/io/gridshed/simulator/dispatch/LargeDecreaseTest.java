@@ -1,0 +1,20 @@
+package io.gridshed.simulator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the true shed for 25 minutes after a decrease whose rebound exceeds the new target. */
+class LargeDecreaseTest {
+    @ParameterizedTest
+    @CsvSource({"steady, 20000, 95, 7", "field, 50000, 95, 20"})
+    void staysAboveNineTenthsOfNewTarget(String fleetName, int deviceCount, int decreasePercent, int eventMinutes) {
+        var run = DecreaseStudy.runDecrease(fleetName, deviceCount, 1, decreasePercent, eventMinutes);
+        double[] ratios = run.shedRatios();
+
+        assertThat(Arrays.stream(ratios).min().orElseThrow()).isGreaterThan(0.9 - run.standardErrorRatio());
+        assertThat(ratios[ratios.length - 1]).isLessThan(1.05 + 2 * run.standardErrorRatio());
+    }
+}
