@@ -28,6 +28,7 @@ public final class ControlMessages {
         for (int number = 0; number < deviceCount; number++) {
             enrollment.addDevices(DeviceRecord.newBuilder()
                     .setDeviceId("d" + number)
+                    .setIsMeterRangeKnown(true)
                     .setHomeId("h" + number)
                     .setFeeder("f".repeat(64)));
         }
