@@ -44,7 +44,7 @@ single machine. It has not run on separate machines, and the token probe still t
 **Small results were not small.** Each listed every assignment of every overlapping fleet-wide event, and visited each opt-out's change once per page. On the 11 machines they
 came at about one a second or less. With changes restricted to the participants and indexed by page, 500 took 136 s on the saturated single machine at 1M. The two setups are not comparable.
 
-**One machine measures its own saturation.** At 5M the simulator's collections took 0.6 s and stopped the proxies between servers, and leaders were re-elected 13 times in a minute and a half, so the benchmark no longer uses proxies.
+**One machine measures its own saturation.** At 5M the simulator's collections took 0.6 s and stopped the proxies between servers, and nodes started 14 elections in a minute and a half, so the benchmark no longer uses proxies.
 At 1M the load average was still 210, and a center node with 12 runnable carriers got 1.3 cores. It shed about 60% of the reads, no node exited, and no log grew by more than 410 bytes.
 
 ## What remains
