@@ -58,7 +58,7 @@ find ran in six more ranges. No schedule was written for any fault, and every fa
 | `refused-extension` | 140, 31 | End |
 | `regional-version-reused` | 7, over 600 | P8 |
 | `imports-in-commit-order` | 511, over 600 | P6 |
-| `key-reused-after-rebuild` | 4 finds in 2,714 | P6 |
+| `key-reused-after-rebuild` | 5 finds in 2,714 | P6 |
 | `double-credit-after-restore` | 1 find in 4,579 | P7 |
 
 **Seven were not found** in 4,600 to 5,100 seeds each. The reasons are our guesses, not measurements:

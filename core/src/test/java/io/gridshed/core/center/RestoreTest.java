@@ -267,7 +267,9 @@ class RestoreTest {
         Backup backup = takeBackup();
         restoreSites(backup, Set.of("north"));
 
-        restoreSites(backup, Set.of(CENTER));
+        fixture.state = new CenterState(new ResultVersionChains());
+        backup.center().forEach(fixture.state::restoreRecord);
+        fixture.state.recoverFromCells(Maps.toMap(CenterFixture.REGIONS, fixture::getCell), fixture.nowMillis, "");
 
         assertThat(getEvent("E1").getSharesOrThrow("north").getIsCancelledLocally())
                 .isTrue();
