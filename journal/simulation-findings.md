@@ -18,6 +18,8 @@
 | 98366 (7099614), 1 of 76,200 | **P6.** An exempt device is on its way to a cut-off region. Its source is rebuilt, and then the center is restored from an earlier backup. No site holds the exemption any more. | A rebuilt cell also gets the restrictions of devices in transit. | `RestoreTest` |
 | 24047 (7099614) | A cell's restore cancels an event and forgets two amends. The center is then restored too, and accepts an amend under a used revision while the region is cut off. | The restore takes over the cells' own cancels. | `RestoreTest` |
 | About 30 of 83,000 (7099614) | Reading a device's status loops forever if its periods of ownership are out of order. These seeds reported nothing: we noticed only that some processes had stopped counting. A sweep's total must be checked. | The former regions are read directly. | `ReadingForwardingTest` |
+| 39799 (2b08828) | **P6.** After a restore of the center, a reused idempotency key gives a new exemption the identifier of an expired one. A delayed removal of that one erases it. | The identifier also derives from the outbox's sequence, which a restore raises. | `ReconciliationTest` |
+| 9070, 84419 (2b08828) | As in 98366, but an imported attribute is lost, or the device's whole enrollment. | The restore takes the record from the rebuilt cell's redirect. | `RestoreTest` |
 | 7 and 9 | A batch with two restrictions of one event's devices halts every node of the region. It was minutes old, and was noticed by other means at the same time. | 43151a0 | |
 | 13 of the first 60 | The new task runner took a fence's rejection, and a lost quorum in an OpenADR step, for defects. Each rebuild would have raised an alert. | Both are transient. | `SimulationTest` |
 

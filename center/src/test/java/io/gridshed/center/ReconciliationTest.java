@@ -54,6 +54,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -421,6 +422,32 @@ class ReconciliationTest {
 
         assertThat(report.outcome()).isEqualTo(Outcome.PENDING);
         assertThat(report.pendingRegions()).containsExactly("north");
+    }
+
+    @Test
+    void givesAnExemptionANewIdentifierIfARestoreHasForgottenItsKey(@TempDir Path snapshotDirectory)
+            throws IOException {
+        importRow(services, "d1,north,battery,5,h1");
+        var restored = new CenterStateMachine(new ResultVersionChains());
+        InMemoryLog restoredLog = log.restoreInto(restored, snapshotDirectory);
+        ExemptionRequest request = ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of("d1"), "medical");
+        String lostId =
+                services.exemptions().addExemption(createCaller("key"), request).exemptionId();
+        assertThat(services.exemptions()
+                        .addExemption(createCaller("key"), request)
+                        .exemptionId())
+                .isEqualTo(lostId);
+
+        reconciler.close();
+        restored.recoverFromCells(Map.of(), context.timeSource().getEpochMillis(), "");
+        startLeader(restored, restoredLog);
+
+        assertThat(shortTimeoutServices
+                        .exemptions()
+                        .addExemption(createCaller("key"), request)
+                        .exemptionId())
+                .isNotNull()
+                .isNotEqualTo(lostId);
     }
 
     @Test

@@ -171,7 +171,7 @@ public final class RegionViews {
                 nullIfEmpty(pendingRegions));
     }
 
-    /** The identifier follows from {@code site} and {@code requestId}, so a replay names the same restriction. */
+    /** The identifier follows from {@code site} and {@code requestId}. */
     public static Restriction createRestriction(String site, String requestId, ExemptionRequest request) {
         return Restriction.newBuilder()
                 .setRestrictionId(deriveId("x-", site + " " + requestId))

@@ -16,16 +16,21 @@ import java.util.stream.Stream;
 /** Adds and removes exemptions and operator opt-outs. */
 public final class ExemptionService {
     private final CenterSettings settings;
+    private final CenterReplica replica;
     private final RequestRunner runner;
     private final ExemptionAdmission admission = new ExemptionAdmission(ConnectionBudget::readOpenFileLimit);
 
     public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
+        this.replica = replica;
         runner = new RequestRunner(replica);
     }
 
     public OperationResponse addExemption(Caller caller, ExemptionRequest request) {
-        Restriction restriction = RegionViews.createRestriction(ClusterConfig.CENTER, caller.requestId(), request);
+        // A restore forgets idempotency keys but raises the sequence, so a reused key names no earlier exemption.
+        long sequence = replica.readState(state -> state.getOutbox().getLastSequence());
+        Restriction restriction =
+                RegionViews.createRestriction(ClusterConfig.CENTER + " " + sequence, caller.requestId(), request);
         return admission.runRequest(
                 request.kind(),
                 settings.exemptionTimeout(),

@@ -161,11 +161,13 @@ final class CenterRecovery {
             Map<String, List<TransferRecord>> transfersByDestination = new TreeMap<>();
             for (int deviceIndex = 0; deviceIndex < registry.getDeviceCount(); deviceIndex++) {
                 long epoch = cell.findOwnershipEpoch(deviceIndex, releases);
-                if (epoch == 0 || isHeldLater(registry.getDeviceId(deviceIndex), epoch, cells, releasesByRegion)) {
+                if (isHeldLater(registry.getDeviceId(deviceIndex), epoch, cells, releasesByRegion)) {
                     continue;
                 }
                 Ownership release = releases.get(deviceIndex);
-                if (release == null) {
+                if (epoch == 0) {
+                    recoverRedirectedRecord(cell, deviceIndex);
+                } else if (release == null) {
                     enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
                     long adoptionMillis = registry.getLastAdoptionMillis(deviceIndex);
                     enrollment.recordMove(
@@ -186,6 +188,19 @@ final class CenterRecovery {
             }
             transfersByDestination.forEach(
                     (destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
+        }
+    }
+
+    /** A rebuilt cell's redirect has the only current record of a device that its destination has not adopted yet. */
+    private void recoverRedirectedRecord(Cell cell, int deviceIndex) {
+        DeviceRegistry registry = cell.state().getRegistry();
+        DeviceDirectory directory = center.getDirectory();
+        int index = directory.findDeviceIndex(registry.getDeviceId(deviceIndex));
+        if (!registry.getDestinationRegion(deviceIndex).isEmpty()
+                && index != DeviceIdTable.NOT_FOUND
+                && directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED
+                && directory.getRegion(index).equals(cell.region())) {
+            enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
         }
     }
 
@@ -238,20 +253,22 @@ final class CenterRecovery {
                 .build();
     }
 
-    /** A cell takes a device that it once knew only by an adoption, so one that no other site knows counts as removed. */
+    /** A device that no other site knows goes where the cell redirects it, or else counts as removed. */
     private void mergeDepartures(Cell cell) {
         DeviceRegistry registry = cell.state().getRegistry();
         List<String> deviceIds = IntStream.range(0, registry.getDeviceCount())
                 .filter(deviceIndex -> !registry.isOwned(deviceIndex))
                 .mapToObj(registry::getDeviceId)
                 .toList();
-        enrollment.recoverRelease(
-                cell.region(),
-                "",
-                center.getDirectory().listUnknownIds(deviceIds).stream()
-                        .map(deviceId ->
-                                createTransferRecord(registry.getDeviceRecord(registry.findDeviceIndex(deviceId))))
-                        .toList());
+        center.getDirectory().listUnknownIds(deviceIds).stream()
+                .map(registry::findDeviceIndex)
+                .collect(Collectors.groupingBy(
+                        registry::getDestinationRegion,
+                        TreeMap::new,
+                        Collectors.mapping(
+                                deviceIndex -> createTransferRecord(registry.getDeviceRecord(deviceIndex)),
+                                Collectors.toList())))
+                .forEach((destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
         enrollment.recoverKeyGenerations(
                 Maps.toMap(deviceIds, deviceId -> registry.getKeyGeneration(registry.findDeviceIndex(deviceId))));
         enrollment.recoverDepartures(cell.region(), deviceIds);

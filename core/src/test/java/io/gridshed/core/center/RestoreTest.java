@@ -242,23 +242,19 @@ class RestoreTest {
     }
 
     @Test
-    void keepsTheExemptionOfAMovingDeviceWhenItsSourceAndThenTheCenterAreLost() {
+    void keepsTheExemptionAndHomeOfAMovingDeviceWhenItsSourceAndThenTheCenterAreLost() {
         fixture.importDevices("north", "", "d0");
         fixture.deliverAllItems();
         Backup backup = takeBackup();
         addExemption("medical", "d0");
+        fixture.importDevices("north", "new-home", "d0");
         fixture.deliverAllItems();
-        releaseDevice("d0", "south");
-        fixture.deliverNextItem("north");
-        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(fixture.createCell("north", "rebuilt")));
-        fixture.sendEpoch("north");
-        while (fixture.deliverNextItem("north")) {
-            fixture.nowMillis++;
-        }
+        rebuildSourceDuringMove("d0");
 
         restoreSites(backup, Set.of(CENTER));
 
         assertThat(fixture.findOwners("d0")).singleElement().matches(region -> fixture.isExempt(region, "d0"));
+        assertThat(fixture.state.getDirectory().getHomeId(0)).isEqualTo("new-home");
     }
 
     @Test
@@ -273,6 +269,18 @@ class RestoreTest {
 
         assertThat(getEvent("E1").getSharesOrThrow("north").getIsCancelledLocally())
                 .isTrue();
+    }
+
+    @Test
+    void keepsAMovingDeviceThatOnlyARebuiltCellsRedirectNames() {
+        Backup backup = takeBackup();
+        fixture.importDevices("north", "", "d0");
+        fixture.deliverAllItems();
+        rebuildSourceDuringMove("d0");
+
+        restoreSites(backup, Set.of(CENTER));
+
+        assertThat(fixture.findOwners("d0")).containsExactly("south");
     }
 
     @Test
@@ -398,6 +406,17 @@ class RestoreTest {
             }
         }
         fixture.deliverAllItems();
+    }
+
+    /** Moves a device from north, and rebuilds north before south has received anything. */
+    private void rebuildSourceDuringMove(String deviceId) {
+        releaseDevice(deviceId, "south");
+        fixture.deliverNextItem("north");
+        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(fixture.createCell("north", "rebuilt")));
+        fixture.sendEpoch("north");
+        while (fixture.deliverNextItem("north")) {
+            fixture.nowMillis++;
+        }
     }
 
     private SequenceNumber getSequenceNumber(String region, String deviceId) {
