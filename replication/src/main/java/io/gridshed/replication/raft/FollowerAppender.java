@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -94,16 +95,24 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String requestId, SnapshotInfo snapshot) {
+        // This thread also sends the heartbeats, so only the last chunk waits for the verification.
+        var verification = CompletableFuture.runAsync(this::verifySnapshot, Thread::startVirtualThread);
+        return Iterables.transform(super.newInstallSnapshotRequests(requestId, snapshot), request -> {
+            snapshots.recordTransferProgress();
+            if (request.getSnapshotChunk().getDone()) {
+                verification.join();
+            }
+            return request;
+        });
+    }
+
+    private void verifySnapshot() {
         try {
             snapshots.prepareTransfer();
         } catch (IOException e) {
             fatalErrorHandler.accept(e);
             throw new UncheckedIOException(e);
         }
-        return Iterables.transform(super.newInstallSnapshotRequests(requestId, snapshot), request -> {
-            snapshots.recordTransferProgress();
-            return request;
-        });
     }
 
     /** Returns how long ago the follower last answered. */

@@ -187,8 +187,8 @@ final class SnapshotStore implements StateMachineStorage {
                     snapshot.directory().resolve(DATA_DIRECTORY));
             nextVerificationTime = Timestamp.currentTime().addTimeMs(VERIFICATION_INTERVAL.toMillis());
         } catch (IOException e) {
-            // A newer snapshot deletes this one's files, and the end of a leadership interrupts the read.
-            if (snapshot.equals(latest) && !Thread.currentThread().isInterrupted()) {
+            // A newer snapshot deletes this one's files.
+            if (snapshot.equals(latest)) {
                 throw e;
             }
         }
