@@ -112,8 +112,8 @@ Its other checks had no failure.
 | 8 | One snapshot installation failed with `NoSuchFileException` on `raft-meta.conf.tmp`, probably from two writers of that file. Finding 7 followed. | Run 3 | **Open.** The next transfer succeeded. |
 | 9 | `SiteClient` does not try another node after `UNKNOWN: channel closed`, which a killed peer can cause. The request got status 500. | Run 3 | **Open** at 9882b19. |
 
-Findings 6 to 8 delay the return of redundancy; the other four voters served meanwhile. The first guess was that 006a43f3 had caused them, and that the wait of finding 7 had no end.
-Both were wrong.
+Findings 6 to 8 delay the return of redundancy, and gave no wrong answer. The first guess was that 006a43f3 had caused them, and that the wait of finding 7 had no end.
+The wait ended, and by reading, the causes are older. Findings 6 and 8 were not reproduced.
 
 ## Noticed and not changed
 
