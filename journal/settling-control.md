@@ -107,12 +107,13 @@ after the original begin, and starts the ramp-in at it (`PostponedStartTest`). T
 This was sampling error: six seeds at 3,000 devices were off by -15% to +14%, and three at 20,000 by -3.6% to +2.5%. The
 ramp-in spans the whole postponement, and the devices' duration limits keep counting through it.
 
-## Real processes at 1M devices
+## Real processes
 
-Two runs of `field-hold.yaml` at 43151a0, each with its 15 nodes on three 6-core machines and the fleet on a fourth. In the second, every region's leader was killed 20 s into the increase
+Two runs of `field-hold.yaml` with 1M devices at 43151a0, each with its 15 nodes on three 6-core machines and the fleet on a fourth. In the second, every region's leader was killed 20 s into the increase
 and again into the decrease, and restarted 30 s later. Figures are one-minute means of the true shed.
 
 | Run | Peak | Sixth minute after the start, increase, decrease | Lowest after the decrease | Minutes within 2% | Verified total |
 |---|---|---|---|---|---|
 | No faults | 100.8% | 100.7%, 98.6%, 99.3% | 95.8% | 30 of 30 | +0.5% |
 | Leaders killed | 100.6% | 100.4%, 100.0%, 99.5% | 97.1% | 30 of 30 | +0.1% |
+| The same with 5M devices on 17 machines, at c99d734 | 100.1% | 99.7%, 99.6%, 99.5% | 97.4% | 30 of 30 | -0.3% |
