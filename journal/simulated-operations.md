@@ -73,3 +73,17 @@ find ran in six more ranges. No schedule was written for any fault, and every fa
 
 The first workload found 10 of the 22 in 300 seeds. We then added readings imports, one busy device and early `pending` answers in
 some seeds, and required a release before every redirect instead of only after a cancel. We did not measure these separately.
+
+## Sweeps
+
+| Commit | Seeds finished | Failed |
+|---|---:|---:|
+| b80e372 | 13,500 | 63 |
+| 66ee74a | 16,200 | 4 |
+| f3850a0 | 26,800 | 7 |
+| 7099614 | 83,000 | 12, and about 30 hung |
+| 2b08828 | 99,800 | 3 |
+| b6cb292 | 100,000 | 0 |
+
+The last run repeats the range whose failures we had just fixed, so it is no independent sample. Most late faults needed two site
+losses with no backup between them. The restore infers the center's state from what the cells happen to hold, and we expect the next fault there.
