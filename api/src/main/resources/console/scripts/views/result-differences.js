@@ -39,13 +39,14 @@ export class ResultDifferences {
     this.#base = base;
     this.#version = version;
     this.#rows = context.createResource((previous) => fetchRowChanges(context.api, base, version, previous));
-    if (context.hasPermission("read_readings")) {
-      this.#rows.refreshValue();
-    }
+    this.refreshValue();
   }
 
-  /** Reads the next pages, if the operator has asked for all. */
+  /** Reads the first pages, and the next ones if the operator has asked for all. */
   refreshValue() {
+    if (!this.#context.hasPermission("read_readings")) {
+      return;
+    }
     const { value, error } = this.#rows;
     this.#rows.refreshValue(this.#readsAllPages && !error && value && value.readPageCount < value.pageCount);
   }
