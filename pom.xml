@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.gridshed</groupId>
   <artifactId>gridshed</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <description>A demand-response control plane</description>
 
@@ -13,7 +13,10 @@
     <module>agent</module>
     <module>core</module>
     <module>replication</module>
-    <module>api</module>
+    <module>client</module>
+    <module>console</module>
+    <module>server-common</module>
+    <module>gateway</module>
     <module>region</module>
     <module>center</module>
     <module>simulator</module>
@@ -22,6 +25,7 @@
   </modules>
 
   <properties>
+    <revision>0.2.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>2.23.0</jackson.version>

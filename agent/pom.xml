@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-agent</artifactId>
   <description>The device state machine</description>

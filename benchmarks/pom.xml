@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-benchmarks</artifactId>
   <description>The reading store against PostgreSQL and DuckDB, whose drivers are not part of the distribution</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-center</artifactId>
   <description>A center node: operator API, reconciliation and OpenADR</description>
@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.gridshed</groupId>
-      <artifactId>gridshed-api</artifactId>
+      <artifactId>gridshed-server-common</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-cli</artifactId>
   <description>The gridshed command and the distribution</description>
@@ -74,6 +74,7 @@
   </dependencies>
 
   <build>
+    <finalName>gridshed-cli</finalName>
     <resources>
       <resource>
         <directory>src/main/resources</directory>
@@ -89,6 +90,16 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
     </plugins>
   </build>

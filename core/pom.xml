@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-core</artifactId>
   <description>Pure logic with no I/O, threads or clocks</description>

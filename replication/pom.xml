@@ -5,16 +5,19 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-replication</artifactId>
   <description>The replicated log and its Raft implementation</description>
 
   <dependencies>
     <dependency>
-      <groupId>io.gridshed</groupId>
-      <artifactId>gridshed-core</artifactId>
-      <version>${project.version}</version>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridshed</groupId>
     <artifactId>gridshed</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gridshed-simulator</artifactId>
   <description>Fleet, appliance models, faults, scenario runner and history checker</description>

@@ -2,13 +2,9 @@ package io.gridshed.benchmarks;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
@@ -26,6 +22,10 @@ import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.SystemTimeSource;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,20 +1,20 @@
 package io.gridshed.center;
 
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.operator.AmendRequest;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.Scope;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.EventService;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,17 +1,17 @@
 package io.gridshed.center;
 
-import io.gridshed.api.region.proto.DeliverEventResponse;
-import io.gridshed.api.region.proto.GetEventStatusRequest;
-import io.gridshed.api.region.proto.GetRegionStatusRequest;
-import io.gridshed.api.region.proto.RegionControlServiceGrpc;
-import io.gridshed.api.region.proto.RegionEventStatus;
-import io.gridshed.api.region.proto.RegionStatus;
-import io.gridshed.api.region.proto.RoundStatus;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.server.region.proto.DeliverEventResponse;
+import io.gridshed.server.region.proto.GetEventStatusRequest;
+import io.gridshed.server.region.proto.GetRegionStatusRequest;
+import io.gridshed.server.region.proto.RegionControlServiceGrpc;
+import io.gridshed.server.region.proto.RegionEventStatus;
+import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.server.region.proto.RoundStatus;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;

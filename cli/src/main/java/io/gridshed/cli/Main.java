@@ -1,6 +1,5 @@
 package io.gridshed.cli;
 
-import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
@@ -26,6 +25,7 @@ import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
 import io.gridshed.cli.simulate.SimulateCommand;
 import io.gridshed.cli.token.TokenCommand;
+import io.gridshed.client.format.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -42,7 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "gridshed",
         description = "Sheds load across enrolled homes, and proves every kWh.",
-        version = "Gridshed 0.1.0",
+        versionProvider = ManifestVersion.class,
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT)

@@ -6,7 +6,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.gridshed.api.node.SystemTimeSource;
+import io.gridshed.server.node.SystemTimeSource;
 import java.net.DatagramSocket;
 import java.net.Socket;
 import java.time.Instant;
@@ -19,10 +19,21 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     /** A module may depend only on those before it. */
-    private static final List<String> MODULES =
-            List.of("protocol", "agent", "core", "replication", "api", "region", "center", "simulator", "cli");
+    private static final List<String> MODULES = List.of(
+            "protocol",
+            "agent",
+            "core",
+            "replication",
+            "client",
+            "server",
+            "gateway",
+            "region",
+            "center",
+            "simulator",
+            "cli");
 
-    private static final String[] SERVER_PACKAGES = toPackages("core", "replication", "api", "region", "center");
+    private static final String[] SERVER_PACKAGES =
+            toPackages("core", "replication", "client", "server", "gateway", "region", "center");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.gridshed");
@@ -48,7 +59,7 @@ class ArchitectureTest {
                 .resideInAnyPackage(toPackages("center"))
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(toPackages("region"))
+                .resideInAnyPackage(toPackages("gateway", "region"))
                 .check(CLASSES);
     }
 
@@ -99,7 +110,7 @@ class ArchitectureTest {
     void serversRepeatTasksOnlyThroughTaskRunner() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("api", "region", "center"))
+                .resideInAnyPackage(toPackages("client", "server", "gateway", "region", "center"))
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ScheduledExecutorService.class, ScheduledThreadPoolExecutor.class)

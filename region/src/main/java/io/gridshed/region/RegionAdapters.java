@@ -1,7 +1,6 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.CapacityQuoter;
@@ -9,6 +8,7 @@ import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;

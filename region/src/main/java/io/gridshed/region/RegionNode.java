@@ -1,10 +1,6 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.server.RunningNode;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.RegionControl;
@@ -13,6 +9,10 @@ import io.gridshed.region.readings.UploadRelay;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.RunningNode;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.rpc.RpcServer;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.gateway.Gateway;
 import io.gridshed.region.control.RegionControl;
-import io.gridshed.region.gateway.Gateway;
 import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.rpc.RpcServer;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;

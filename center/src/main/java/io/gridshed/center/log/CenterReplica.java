@@ -2,8 +2,6 @@ package io.gridshed.center.log;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import io.gridshed.api.node.Futures;
-import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -13,6 +11,8 @@ import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.Futures;
+import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

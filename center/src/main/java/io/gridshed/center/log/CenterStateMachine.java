@@ -4,13 +4,13 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.task.TimedWaiter;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;

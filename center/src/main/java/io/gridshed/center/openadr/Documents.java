@@ -13,9 +13,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Streams;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.operator.Checks;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.time.Instant;
 

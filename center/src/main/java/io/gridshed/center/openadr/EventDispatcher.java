@@ -1,20 +1,19 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.RegionViews;
-import io.gridshed.api.operator.Scope;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CreateEvent;
@@ -24,6 +23,7 @@ import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.TargetStep;
+import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,20 +8,20 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Maps;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.RegionViews;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.PolledOrigin;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.gridshed.center.openadr;
 
 import com.google.common.base.Ascii;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.RegionViews;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.server.registry.RegionViews;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

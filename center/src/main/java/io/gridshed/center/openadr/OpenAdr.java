@@ -2,20 +2,20 @@ package io.gridshed.center.openadr;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.TokenService;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.results.ResultVersion;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.task.TaskRunner;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;

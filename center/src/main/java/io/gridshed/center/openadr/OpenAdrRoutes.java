@@ -2,12 +2,12 @@ package io.gridshed.center.openadr;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.http.Request;
-import io.gridshed.api.http.Route;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
+import io.gridshed.client.auth.Permission;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;

@@ -3,9 +3,9 @@ package io.gridshed.center.openadr;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.Scope;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.Scope;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.OpenAdrObject;

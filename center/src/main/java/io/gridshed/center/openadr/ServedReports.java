@@ -1,11 +1,11 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.http.ProblemType;
 import io.gridshed.center.openadr.Messages.Report;
 import io.gridshed.center.service.Caller;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.util.Comparator;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Interval;
 import io.gridshed.center.openadr.Messages.IntervalPeriod;
@@ -14,6 +13,7 @@ import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.openadr.Messages.ValuesMap;
 import io.gridshed.center.openadr.OpenAdrSettings.ProgramSettings;
 import io.gridshed.center.openadr.OpenAdrSettings.ShedSign;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.proto.TargetStep;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import io.gridshed.api.operator.Scope;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridshed.center.openadr;
 
 import com.google.common.base.CharMatcher;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.operator.Checks;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

@@ -7,9 +7,9 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.http.Route;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.http.MediaTypes;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -101,7 +101,7 @@ final class VtnClient implements AutoCloseable {
     /** Returns the server's answer if it rejects the report in a way that a repetition would not change. */
     Optional<String> postReport(String document) throws IOException {
         HttpResponse<String> response = sendAuthorized(createRequest("/reports")
-                .header("Content-Type", Route.JSON)
+                .header("Content-Type", MediaTypes.JSON)
                 .POST(HttpRequest.BodyPublishers.ofString(document)));
         if (REJECTION_STATUS_CODES.contains(response.statusCode())) {
             return Optional.of(describeResponse(response));
@@ -163,7 +163,7 @@ final class VtnClient implements AutoCloseable {
 
     /** The timeout of {@link HttpRequest} ends with the headers, so this one is on the whole exchange. */
     private HttpResponse<String> sendRequest(HttpRequest.Builder builder) throws IOException {
-        HttpRequest request = builder.setHeader("Accept", Route.JSON).build();
+        HttpRequest request = builder.setHeader("Accept", MediaTypes.JSON).build();
         CompletableFuture<HttpResponse<String>> response = http.sendAsync(
                 request, HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
         try {

@@ -4,25 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.http.Request;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.readings.ReadingColumns;
-import io.gridshed.api.readings.ReadingFileReport;
-import io.gridshed.api.readings.ReadingsClient;
-import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestAuditor;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.readings.ReadingColumns;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingsClient;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.proto.CorrectionRecord;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -55,7 +56,7 @@ public final class CenterReadings {
     }
 
     public List<Route> getRoutes() {
-        var reports = new Route.Content(Route.JSON_LINES, ReadingFileReport.class);
+        var reports = new Route.Content(MediaTypes.JSON_LINES, ReadingFileReport.class);
         return List.of(
                 defineRoute(ReadingsClient.IMPORT_PATH, "Import past readings from a CSV file")
                         .respondWith(reports, (request, output) -> acceptFile(request, null, output)),
@@ -67,7 +68,7 @@ public final class CenterReadings {
 
     private static Route.Builder defineRoute(String path, String summary) {
         return Route.defineRoute("POST", path, Permission.WRITE_READINGS, summary)
-                .acceptStream(Route.CSV, MAX_FILE_BYTES)
+                .acceptStream(MediaTypes.CSV, MAX_FILE_BYTES)
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")
                 .addQueryParameter("time_zone", "The time zone of times without a UTC offset.")

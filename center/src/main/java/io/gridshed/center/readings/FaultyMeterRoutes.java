@@ -1,15 +1,15 @@
 package io.gridshed.center.readings;
 
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.readings.FaultyMeter;
-import io.gridshed.api.readings.proto.FaultyMeterList;
-import io.gridshed.api.readings.proto.FaultyMeterRequest;
-import io.gridshed.api.readings.proto.MeterServiceGrpc;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.readings.FaultyMeter;
 import io.gridshed.core.readings.MeterDiagnosis;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.readings.proto.FaultyMeterList;
+import io.gridshed.server.readings.proto.FaultyMeterRequest;
+import io.gridshed.server.readings.proto.MeterServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,14 +3,14 @@ package io.gridshed.center.readings;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.readings.ReadingColumns;
-import io.gridshed.api.readings.proto.ReadingFileBatch;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.readings.ReadingColumns;
 import io.gridshed.core.readings.EnergySplit;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;

@@ -1,8 +1,5 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.node.Futures;
-import io.gridshed.api.region.proto.ListLocalActionsResponse;
-import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CellTable;
 import io.gridshed.core.center.CenterState;
@@ -16,6 +13,9 @@ import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.server.node.Futures;
+import io.gridshed.server.region.proto.ListLocalActionsResponse;
+import io.gridshed.server.region.proto.RegionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

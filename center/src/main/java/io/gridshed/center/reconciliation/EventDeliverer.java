@@ -1,12 +1,12 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventReconciliation;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.EventDelivered;
+import io.gridshed.server.region.proto.DeliverEventResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,5 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.node.Futures;
-import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -12,6 +10,8 @@ import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.server.node.Futures;
+import io.gridshed.server.region.proto.RegionStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

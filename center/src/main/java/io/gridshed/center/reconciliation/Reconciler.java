@@ -1,8 +1,8 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.task.TaskRunner;
-import io.gridshed.api.task.TimedWaiter;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.server.task.TaskRunner;
+import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 
 /**

@@ -1,11 +1,11 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.node.Futures;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.rpc.SiteCaller;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.server.node.Futures;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;

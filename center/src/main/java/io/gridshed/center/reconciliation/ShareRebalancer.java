@@ -1,6 +1,5 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.api.region.proto.RegionEventStatus;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -8,6 +7,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.server.region.proto.RegionEventStatus;
 import java.util.Map;
 import java.util.TreeMap;
 

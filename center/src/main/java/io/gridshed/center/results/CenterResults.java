@@ -2,28 +2,29 @@ package io.gridshed.center.results;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.http.Request;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.results.MethodChangeRequest;
-import io.gridshed.api.results.RegionResultsClient;
-import io.gridshed.api.results.RegionalResultRoutes;
-import io.gridshed.api.results.ResultRequest;
-import io.gridshed.api.results.ResultResponses;
-import io.gridshed.api.results.ResultsClient;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestAuditor;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.results.MethodChangeRequest;
+import io.gridshed.client.results.ResultRequest;
+import io.gridshed.client.results.ResultResponses;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.RegionalResultRoutes;
+import io.gridshed.server.results.VersionRequests;
+import io.gridshed.server.task.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -136,7 +137,7 @@ public final class CenterResults implements AutoCloseable {
         String eventId = request.getPathParameter("event_id");
         ResultRequest body = request.readJson(ResultRequest.class);
         audit.recordRequest(Caller.fromRequest(request), "request_results", List.of(eventId, body));
-        return collector.requestVersion(body.toProto(eventId, request.getPrincipal()));
+        return collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal()));
     }
 
     private ResultResponses.View computeView(Request request) {
@@ -159,7 +160,7 @@ public final class CenterResults implements AutoCloseable {
                             .formatted(body.method(), eventId));
         }
         audit.recordRequest(Caller.fromRequest(request), "change_result_method", List.of(eventId, body));
-        return collector.changeMethod(body.toProto(eventId, request.getPrincipal()));
+        return collector.changeMethod(VersionRequests.createMethodChange(body, eventId, request.getPrincipal()));
     }
 
     private void collectVersions() {

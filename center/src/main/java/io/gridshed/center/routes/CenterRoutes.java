@@ -1,30 +1,5 @@
 package io.gridshed.center.routes;
 
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.http.Request;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.http.SearchText;
-import io.gridshed.api.operator.AmendRequest;
-import io.gridshed.api.operator.AuditEntry;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.ClusterHealth;
-import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.DeviceListRequest;
-import io.gridshed.api.operator.EventPreview;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.EventStatus;
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.ExemptionImportReport;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.ImportReport;
-import io.gridshed.api.operator.MoveRequest;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.ProgramDefinition;
-import io.gridshed.api.operator.ProgramLimits;
-import io.gridshed.api.operator.TokenDetails;
-import io.gridshed.api.operator.TokenRequest;
-import io.gridshed.api.registry.RegistryRoutes;
 import io.gridshed.center.service.AuditService;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
@@ -36,7 +11,33 @@ import io.gridshed.center.service.ExemptionService;
 import io.gridshed.center.service.ProgramService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.AuditEntry;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.ClusterHealth;
+import io.gridshed.client.operator.CredentialsRequest;
+import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.EventPreview;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.EventStatus;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.ImportReport;
+import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.ProgramDefinition;
+import io.gridshed.client.operator.ProgramLimits;
+import io.gridshed.client.operator.TokenDetails;
+import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.http.SearchText;
+import io.gridshed.server.registry.RegistryRoutes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -136,7 +137,7 @@ public final class CenterRoutes {
                                 Permission.READ_DEVICES,
                                 "List the devices that a round added and released")
                         .respondWithStream(
-                                Route.CSV,
+                                MediaTypes.CSV,
                                 (request, output) -> events.writeRoundDevices(
                                         request.getPathParameter("event_id"),
                                         request.getPathParameter("region"),
@@ -151,11 +152,11 @@ public final class CenterRoutes {
                                 "/v1/devices",
                                 Permission.ADMINISTER,
                                 "Enroll and update devices from a CSV file")
-                        .acceptStream(Route.CSV, MAX_DEVICE_FILE_BYTES)
+                        .acceptStream(MediaTypes.CSV, MAX_DEVICE_FILE_BYTES)
                         .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                         .addQueryParameter("file_name", "The name that errors and the audit log use.")
                         .respondWith(
-                                new Route.Content(Route.JSON_LINES, ImportReport.class),
+                                new Route.Content(MediaTypes.JSON_LINES, ImportReport.class),
                                 (request, output) -> importDevices(importer, request, output)),
                 Route.defineRoute(
                                 "POST",
@@ -164,7 +165,7 @@ public final class CenterRoutes {
                                 "Export device keys and bootstrap addresses")
                         .acceptJson(CredentialsRequest.class)
                         .respondWithStream(
-                                Route.CSV,
+                                MediaTypes.CSV,
                                 (request, output) -> devices.exportCredentials(
                                         request.getPrincipal().name(),
                                         request.readJson(CredentialsRequest.class),
@@ -237,20 +238,21 @@ public final class CenterRoutes {
                         "/v1/exemption-imports",
                         Permission.IMPORT_EXEMPTIONS,
                         "Add one exemption per row of a CSV file")
-                .acceptStream(Route.CSV, MAX_EXEMPTION_FILE_BYTES)
+                .acceptStream(MediaTypes.CSV, MAX_EXEMPTION_FILE_BYTES)
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")
                 .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, if the file's dates permit both.")
-                .respondWith(new Route.Content(Route.JSON_LINES, ExemptionImportReport.class), (request, output) -> {
-                    var options = new ExemptionImporter.Options(
-                            request.getPrincipal().name(),
-                            request.findQueryParameter("file_name").orElse("request body"),
-                            request.findQueryParameter("date_format")
-                                    .map(DateFormat::parseFormat)
-                                    .orElse(null),
-                            request.getBooleanQueryParameter("dry_run"));
-                    importer.importExemptions(options, request.openBody(), output);
-                });
+                .respondWith(
+                        new Route.Content(MediaTypes.JSON_LINES, ExemptionImportReport.class), (request, output) -> {
+                            var options = new ExemptionImporter.Options(
+                                    request.getPrincipal().name(),
+                                    request.findQueryParameter("file_name").orElse("request body"),
+                                    request.findQueryParameter("date_format")
+                                            .map(DateFormat::parseFormat)
+                                            .orElse(null),
+                                    request.getBooleanQueryParameter("dry_run"));
+                            importer.importExemptions(options, request.openBody(), output);
+                        });
     }
 
     private static List<Route> createAuditRoutes(AuditService audit) {
@@ -273,7 +275,7 @@ public final class CenterRoutes {
                                 "Export the audit log, oldest first")
                         .addQueryParameter(SearchText.PARAMETER, searchDescription)
                         .respondWithStream(
-                                Route.CSV,
+                                MediaTypes.CSV,
                                 (request, output) -> audit.exportEntries(
                                         SearchText.fromRequest(request),
                                         request.getPrincipal().role(),

@@ -1,10 +1,10 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.Splitter;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.EventRecord;

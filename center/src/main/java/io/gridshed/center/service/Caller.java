@@ -1,6 +1,6 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.http.Request;
+import io.gridshed.server.http.Request;
 
 /**
  * Who requests a change, and under which idempotency key.

@@ -1,11 +1,11 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.auth.TokenAuthority;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.registry.RegistryReader;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.server.auth.TokenAuthority;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.registry.RegistryReader;
 
 /**
  * All operations of the center, for the HTTP routes and any other front end. Every method is thread-safe and may block.

@@ -1,7 +1,7 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 

@@ -1,16 +1,16 @@
 package io.gridshed.center.service;
 
 import com.google.common.collect.Maps;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.csv.CsvWriter;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.BootstrapNodes;
-import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.DeviceListRequest;
-import io.gridshed.api.operator.MoveRequest;
-import io.gridshed.api.operator.OperationResponse;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.BootstrapNodes;
+import io.gridshed.client.operator.CredentialsRequest;
+import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;

@@ -1,8 +1,8 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.node.ConnectionBudget;
-import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.server.node.ConnectionBudget;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;

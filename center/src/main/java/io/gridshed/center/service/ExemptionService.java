@@ -1,16 +1,16 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.node.ConnectionBudget;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.RegionViews;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.node.ConnectionBudget;
+import io.gridshed.server.registry.RegionViews;
 import java.util.stream.Stream;
 
 /** Adds and removes exemptions and operator opt-outs. */

@@ -1,8 +1,8 @@
 package io.gridshed.center.service;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.CsvReader.Column;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.DeviceRecord;

@@ -3,19 +3,19 @@ package io.gridshed.center.service;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.ProgramDefinition;
-import io.gridshed.api.operator.ProgramLimits;
-import io.gridshed.api.operator.RegionViews;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.ProgramDefinition;
+import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.Optional;
 

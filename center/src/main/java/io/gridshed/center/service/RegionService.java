@@ -1,21 +1,21 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.operator.ClusterHealth;
-import io.gridshed.api.operator.ClusterHealth.RegionState;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.RegionViews;
-import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.client.operator.ClusterHealth;
+import io.gridshed.client.operator.ClusterHealth.RegionState;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

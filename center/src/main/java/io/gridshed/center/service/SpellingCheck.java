@@ -1,7 +1,7 @@
 package io.gridshed.center.service;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.IntColumn;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Futures;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.region.proto.DeviceRecord;

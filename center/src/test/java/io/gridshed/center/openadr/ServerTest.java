@@ -7,12 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.TokenDetails;
-import io.gridshed.api.operator.TokenRequest;
 import io.gridshed.center.openadr.TestCenter.Response;
 import io.gridshed.center.service.Caller;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.TokenDetails;
+import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultStage;
 import java.io.IOException;

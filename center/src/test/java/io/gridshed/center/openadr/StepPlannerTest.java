@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.operator.Scope;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.protocol.message.DeviceType;
 import java.io.IOException;
 import java.util.List;

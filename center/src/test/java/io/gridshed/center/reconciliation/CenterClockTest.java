@@ -2,8 +2,8 @@ package io.gridshed.center.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.api.region.proto.RegionStatus;
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.server.region.proto.RegionStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,10 @@ package io.gridshed.center.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.api.region.proto.RegionStatus;
-import io.gridshed.api.rpc.SiteCaller;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.Channel;
 import io.grpc.Status;
 import java.time.Duration;

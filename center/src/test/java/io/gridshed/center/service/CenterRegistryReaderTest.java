@@ -2,9 +2,9 @@ package io.gridshed.center.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.api.region.proto.DeviceCommand;
-import io.gridshed.api.region.proto.DeviceCurtailment;
-import io.gridshed.api.region.proto.RegionDeviceStatus;
+import io.gridshed.server.region.proto.DeviceCommand;
+import io.gridshed.server.region.proto.DeviceCurtailment;
+import io.gridshed.server.region.proto.RegionDeviceStatus;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

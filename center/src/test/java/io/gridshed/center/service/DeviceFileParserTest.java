@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.results.ResultVersionChains;

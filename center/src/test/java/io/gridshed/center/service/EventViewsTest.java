@@ -2,7 +2,7 @@ package io.gridshed.center.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.api.operator.EventState;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import org.junit.jupiter.api.Test;

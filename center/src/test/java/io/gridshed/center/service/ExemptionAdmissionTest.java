@@ -3,8 +3,8 @@ package io.gridshed.center.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.ExemptionKind;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ExemptionKind;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

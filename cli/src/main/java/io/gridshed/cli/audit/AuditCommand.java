@@ -1,15 +1,15 @@
 package io.gridshed.cli.audit;
 
 import com.google.common.base.Ascii;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.AuditEntry;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.AuditEntry;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

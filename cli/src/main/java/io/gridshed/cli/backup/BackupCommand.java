@@ -1,10 +1,10 @@
 package io.gridshed.cli.backup;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.operator.Checks;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.operator.Checks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.operator.Checks;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.server.node.LogKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.gridshed.cli.baseline;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 
-import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.common.DateFormatOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.results.ResultText;
 import io.gridshed.cli.results.RowWriter;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;

@@ -1,9 +1,9 @@
 package io.gridshed.cli.baseline;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.DateFormat;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.readings.ReadingColumns;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.readings.ReadingColumns;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.verification.DeviceReadings;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.report.Report;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.NodePort;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,11 +1,11 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.NodePort;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.operator.OperatorClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.embedded.EmbeddedChannel;

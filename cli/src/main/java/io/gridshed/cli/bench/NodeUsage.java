@@ -1,12 +1,12 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.cluster.NodeProcesses;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.cluster.NodeProcesses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

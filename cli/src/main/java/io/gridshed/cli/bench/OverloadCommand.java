@@ -1,10 +1,10 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;

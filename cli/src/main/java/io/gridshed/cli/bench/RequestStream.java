@@ -2,7 +2,7 @@ package io.gridshed.cli.bench;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
-import io.gridshed.api.http.ProblemException;
+import io.gridshed.client.http.ProblemException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -1,9 +1,9 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.api.cluster.NodeProcesses;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.server.cluster.NodeProcesses;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,14 +1,14 @@
 package io.gridshed.cli.broker;
 
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.NodePort;
-import io.gridshed.api.config.SecretGenerator;
-import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.cli.bench.ProcessMemory;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.Polling;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.ssl.SslContext;

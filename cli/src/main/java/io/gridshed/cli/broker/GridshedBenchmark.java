@@ -1,8 +1,8 @@
 package io.gridshed.cli.broker;
 
-import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.cli.bench.ProcessMemory;
 import io.gridshed.cli.bench.ServerMeter;
+import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistoryTables;

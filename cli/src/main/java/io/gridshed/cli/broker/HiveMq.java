@@ -2,8 +2,8 @@ package io.gridshed.cli.broker;
 
 import com.google.common.io.Resources;
 import com.google.common.xml.XmlEscapers;
-import io.gridshed.api.config.KeyFiles;
 import io.gridshed.cli.bench.ProcessMemory;
+import io.gridshed.client.config.KeyFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

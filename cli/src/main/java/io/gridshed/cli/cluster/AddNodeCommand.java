@@ -2,17 +2,17 @@ package io.gridshed.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.NodePort;
-import io.gridshed.api.config.SecretGenerator;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.node.SystemTimeSource;
-import io.gridshed.api.operator.Checks;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

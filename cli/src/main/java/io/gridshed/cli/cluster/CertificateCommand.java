@@ -1,11 +1,11 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.SecretGenerator;
-import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

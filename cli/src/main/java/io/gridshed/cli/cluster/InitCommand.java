@@ -1,10 +1,10 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;

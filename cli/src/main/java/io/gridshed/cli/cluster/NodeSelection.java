@@ -1,7 +1,7 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.NodeConfig;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;

@@ -1,14 +1,14 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.auth.Principal;
-import io.gridshed.api.auth.TokenAuthority;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.config.SecretGenerator;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.operator.Checks;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.auth.Principal;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.server.auth.TokenAuthority;
+import io.gridshed.server.cluster.SecretGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package io.gridshed.cli.cluster;
 
 import com.github.luben.zstd.util.Native;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.api.cluster.NodeProcesses;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.node.FatalErrors;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.region.RegionNode;
+import io.gridshed.server.cluster.NodeProcesses;
+import io.gridshed.server.node.FatalErrors;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

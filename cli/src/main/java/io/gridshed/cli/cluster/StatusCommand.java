@@ -1,15 +1,15 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.cluster.ClusterMonitor;
-import io.gridshed.api.cluster.NodeProcesses;
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.http.NodeInfo;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.NodeInfo;
+import io.gridshed.server.cluster.ClusterMonitor;
+import io.gridshed.server.cluster.NodeProcesses;
+import io.gridshed.server.cluster.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;

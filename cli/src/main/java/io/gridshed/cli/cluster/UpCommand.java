@@ -1,13 +1,13 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.cluster.ClusterMonitor;
-import io.gridshed.api.cluster.NodeProcesses;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
 import io.gridshed.cli.common.ClusterAccess;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.ClusterMonitor;
+import io.gridshed.server.cluster.NodeProcesses;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.gridshed.cli.common;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.NodeConfig;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
 import java.io.PrintWriter;
 
 /** Tells the user how to reach a cluster that has just started. */

@@ -1,6 +1,6 @@
 package io.gridshed.cli.common;
 
-import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterDirectory;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,6 @@
 package io.gridshed.cli.common;
 
-import io.gridshed.api.csv.DateFormat;
+import io.gridshed.client.csv.DateFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,9 +1,9 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.DownloadCommand;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.CredentialsRequest;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,16 +2,16 @@ package io.gridshed.cli.device;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.DeviceListRequest;
-import io.gridshed.api.operator.ExemptionImportReport;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.MoveRequest;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.Outcome;
 import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

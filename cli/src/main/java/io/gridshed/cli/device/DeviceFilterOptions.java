@@ -1,6 +1,6 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
+import io.gridshed.client.operator.ApiRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,8 +1,8 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.registry.ExemptionColumns;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.ExemptionColumns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.Exemption;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.Exemption;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

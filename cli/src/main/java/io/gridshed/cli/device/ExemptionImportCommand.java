@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.ExemptionImportReport;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ final class ExemptionImportCommand extends OperatorCommand {
     static ApiRequest createRequest(Path file) {
         return ApiRequest.createRequest("POST", "/v1/exemption-imports")
                 .withQuery("file_name", file.getFileName())
-                .withFile(Route.CSV, file);
+                .withFile(MediaTypes.CSV, file);
     }
 
     static ExemptionImportReport sendFile(OperatorClient client, ApiRequest request, PrintWriter err) {

@@ -1,7 +1,7 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
 import io.gridshed.cli.operator.DownloadCommand;
+import io.gridshed.client.operator.ApiRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -1,9 +1,9 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.readings.FaultyMeter;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.readings.FaultyMeter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,13 +1,13 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.DeviceDetails;
-import io.gridshed.api.operator.HomeDetails;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.HomeDetails;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.gridshed.cli.device;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.operator.ImportReport;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.ImportReport;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;

@@ -1,13 +1,13 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.ProgramDefinition;
-import io.gridshed.api.operator.ProgramLimits;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.ProgramDefinition;
+import io.gridshed.client.operator.ProgramLimits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

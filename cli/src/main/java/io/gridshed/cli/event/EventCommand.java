@@ -1,12 +1,5 @@
 package io.gridshed.cli.event;
 
-import io.gridshed.api.operator.AmendRequest;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.EventPreview;
-import io.gridshed.api.operator.EventStatus;
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
@@ -14,6 +7,13 @@ import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.EventPreview;
+import io.gridshed.client.operator.EventStatus;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.core.dispatch.CommandedLoad;
 import java.io.IOException;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.gridshed.cli.event;
 
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.Scope;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.LocalTimes;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Instant;
 import java.util.List;

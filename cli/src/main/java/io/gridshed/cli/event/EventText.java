@@ -1,13 +1,13 @@
 package io.gridshed.cli.event;
 
-import io.gridshed.api.operator.EventAlarm;
-import io.gridshed.api.operator.EventPreview;
-import io.gridshed.api.operator.EventStatus;
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.RegionEventStatus;
-import io.gridshed.api.operator.RoundStatus;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.EventAlarm;
+import io.gridshed.client.operator.EventPreview;
+import io.gridshed.client.operator.EventStatus;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.format.DateTimeFormatter;

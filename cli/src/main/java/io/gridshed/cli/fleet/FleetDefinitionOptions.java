@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;

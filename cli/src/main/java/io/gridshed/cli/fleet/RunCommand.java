@@ -1,13 +1,13 @@
 package io.gridshed.cli.fleet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;

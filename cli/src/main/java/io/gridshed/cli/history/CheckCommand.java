@@ -1,8 +1,8 @@
 package io.gridshed.cli.history;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.history.HistoryReader;

@@ -1,10 +1,10 @@
 package io.gridshed.cli.operator;
 
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.Outcome;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Outcome;
 import java.io.IOException;
 import java.util.UUID;
 import picocli.CommandLine.Option;

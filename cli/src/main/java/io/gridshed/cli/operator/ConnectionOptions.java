@@ -2,14 +2,14 @@ package io.gridshed.cli.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperatorClient;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.gridshed.cli.operator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;

@@ -1,8 +1,8 @@
 package io.gridshed.cli.operator;
 
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.util.List;
 

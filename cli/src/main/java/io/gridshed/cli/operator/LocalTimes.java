@@ -1,12 +1,12 @@
 package io.gridshed.cli.operator;
 
 import com.google.common.base.Suppliers;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.console.Session;
-import io.gridshed.api.csv.Timestamps;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.Checks;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.csv.Timestamps;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.server.console.Session;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

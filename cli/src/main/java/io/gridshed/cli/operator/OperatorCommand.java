@@ -2,13 +2,13 @@ package io.gridshed.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.console.Session;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.console.Session;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

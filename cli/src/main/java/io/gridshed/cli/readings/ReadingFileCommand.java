@@ -2,14 +2,14 @@ package io.gridshed.cli.readings;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.readings.ReadingFileReport;
-import io.gridshed.api.readings.ReadingsClient;
 import io.gridshed.cli.common.DateFormatOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingsClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

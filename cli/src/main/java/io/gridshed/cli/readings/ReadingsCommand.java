@@ -1,7 +1,7 @@
 package io.gridshed.cli.readings;
 
-import io.gridshed.api.readings.ReadingFileReport;
-import io.gridshed.api.readings.ReadingsClient;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingsClient;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

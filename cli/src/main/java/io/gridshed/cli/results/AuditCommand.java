@@ -1,13 +1,13 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.verification.ResultRow;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.api.operator.Checks.checkInput;
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
+import static io.gridshed.client.operator.Checks.checkInput;
 
-import io.gridshed.api.csv.CsvWriter;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.results.VersionHistory.RegionalChange;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;

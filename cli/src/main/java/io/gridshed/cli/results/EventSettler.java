@@ -1,12 +1,12 @@
 package io.gridshed.cli.results;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.results.Statement.Cause;
 import io.gridshed.cli.results.Statement.Omission;
 import io.gridshed.cli.results.Statement.SettledEvent;
 import io.gridshed.cli.results.Statement.SettledRegion;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;

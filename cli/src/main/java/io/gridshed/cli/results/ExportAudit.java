@@ -2,8 +2,7 @@ package io.gridshed.cli.results;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.results.ResultEncoding;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.Manifest;
@@ -12,6 +11,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;

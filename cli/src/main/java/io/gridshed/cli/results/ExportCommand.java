@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.csv.CsvWriter;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultResponses.Evidence;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultResponses.Evidence;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.PublishedManifest;

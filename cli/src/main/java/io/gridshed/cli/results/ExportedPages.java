@@ -2,7 +2,7 @@ package io.gridshed.cli.results;
 
 import com.google.common.hash.HashCode;
 import com.google.common.io.Closer;
-import io.gridshed.api.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.RegionalManifest;

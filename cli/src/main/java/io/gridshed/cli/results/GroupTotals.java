@@ -2,7 +2,7 @@ package io.gridshed.cli.results;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowSums;

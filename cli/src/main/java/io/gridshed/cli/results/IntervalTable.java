@@ -2,7 +2,7 @@ package io.gridshed.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.results.IntervalSeries;
 import io.gridshed.core.results.RegionalFigures;
 import io.gridshed.core.verification.VerificationParameters;

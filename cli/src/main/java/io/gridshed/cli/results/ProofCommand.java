@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;

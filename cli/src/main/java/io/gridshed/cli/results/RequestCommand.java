@@ -1,10 +1,10 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultRequest;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultRequest;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.BaselineMethod;
 import java.io.IOException;

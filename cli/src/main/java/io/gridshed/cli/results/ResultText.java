@@ -1,7 +1,7 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.operator.LocalTimes;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.LostPeriod;

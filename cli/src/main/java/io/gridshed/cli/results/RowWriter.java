@@ -1,6 +1,6 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ResultRow;

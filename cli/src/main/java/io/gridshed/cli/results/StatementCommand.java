@@ -1,21 +1,21 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.api.operator.Checks.checkInput;
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
+import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.results.Statement.SettledEvent;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.ResultVersion;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.results;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowChange;
 import io.gridshed.core.verification.Participant;

@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.api.operator.Checks.checkInput;
+import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.results.ResultsClient;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;

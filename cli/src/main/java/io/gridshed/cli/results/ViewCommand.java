@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultResponses;
-import io.gridshed.api.results.ResultsClient;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultResponses;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;

@@ -1,9 +1,9 @@
 package io.gridshed.cli.scenario;
 
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.format.InvalidInputException;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.fleet.ShardConverter;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;

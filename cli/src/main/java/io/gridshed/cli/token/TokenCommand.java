@@ -1,16 +1,16 @@
 package io.gridshed.cli.token;
 
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.TokenDetails;
-import io.gridshed.api.operator.TokenRequest;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.TokenDetails;
+import io.gridshed.client.operator.TokenRequest;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

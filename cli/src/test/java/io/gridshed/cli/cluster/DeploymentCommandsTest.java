@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.config.KeyFiles;
-import io.gridshed.api.config.NodeConfig;
 import io.gridshed.cli.Main;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.dispatch.DispatchSettings;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,9 +3,9 @@ package io.gridshed.cli.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.operator.OperatorClient;
 import io.gridshed.cli.operator.InProcessCluster;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.population.Population;

@@ -5,14 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.cli.interoperability.IndependentDevice.Provisioning;
 import io.gridshed.cli.interoperability.IndependentDevice.UploadedReading;
 import io.gridshed.cli.operator.InProcessCluster;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,16 +6,17 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.http.HttpServer;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.http.HttpServer;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -41,7 +42,7 @@ class AbortedResponseTest {
                 directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
         Route endless = Route.defineRoute(
                         "GET", "/endless", Permission.READ_EVENTS, "Write until the client disconnects")
-                .respondWithStream(Route.CSV, (_, output) -> {
+                .respondWithStream(MediaTypes.CSV, (_, output) -> {
                     handlerThread.complete(Thread.currentThread());
                     while (true) {
                         output.write(new byte[1024]);

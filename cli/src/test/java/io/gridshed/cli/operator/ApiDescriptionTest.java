@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.cli.Main;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.replication.DurableFiles;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,8 +3,8 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.auth.TokenAuthority;
-import io.gridshed.api.console.Session;
+import io.gridshed.server.auth.TokenAuthority;
+import io.gridshed.server.console.Session;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.gridshed.api.log.LogRoutes;
-import io.gridshed.api.operator.ApiRequest;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.log.LogRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

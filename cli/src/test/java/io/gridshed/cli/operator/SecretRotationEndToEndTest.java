@@ -3,9 +3,9 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.KeyFiles;
 import io.gridshed.cli.Main;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.KeyFiles;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.cli.operator.InProcessCluster.Output;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
-import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.results.SignedManifest;
+import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

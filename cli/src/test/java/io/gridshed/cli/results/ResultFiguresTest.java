@@ -5,9 +5,9 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.results.MethodChangeRequest;
-import io.gridshed.api.results.ResultRequest;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.client.results.MethodChangeRequest;
+import io.gridshed.client.results.ResultRequest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;

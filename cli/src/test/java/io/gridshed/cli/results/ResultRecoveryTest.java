@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ObjectArrays;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.cli.results.Statement.Cause;
 import io.gridshed.cli.results.Statement.Omission;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.core.center.VersionNumbers;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;

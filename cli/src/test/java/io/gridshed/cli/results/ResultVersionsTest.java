@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.results.MethodChangeRequest;
-import io.gridshed.api.results.ResultRequest;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.client.results.MethodChangeRequest;
+import io.gridshed.client.results.ResultRequest;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultStage;

@@ -1,12 +1,12 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.region.proto.ClockReading;
-import io.gridshed.api.region.proto.ReadClockRequest;
-import io.gridshed.api.region.proto.RegionClockServiceGrpc;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.region.proto.ClockReading;
+import io.gridshed.server.region.proto.ReadClockRequest;
+import io.gridshed.server.region.proto.RegionClockServiceGrpc;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.region.proto.DeviceCommand;
-import io.gridshed.api.region.proto.DeviceCurtailment;
-import io.gridshed.api.region.proto.RegionDeviceStatus;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
@@ -14,6 +11,9 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.server.region.proto.DeviceCommand;
+import io.gridshed.server.region.proto.DeviceCurtailment;
+import io.gridshed.server.region.proto.RegionDeviceStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.auth.Role;
-import io.gridshed.api.operator.AuditEntry;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;

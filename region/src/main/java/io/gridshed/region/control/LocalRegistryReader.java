@@ -1,17 +1,17 @@
 package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
-import io.gridshed.api.http.Page;
-import io.gridshed.api.http.PageRequest;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.DeviceDetails;
-import io.gridshed.api.operator.Exemption;
-import io.gridshed.api.operator.RegionViews;
-import io.gridshed.api.registry.RegistryReader;
-import io.gridshed.api.registry.RegistryReader.EnrolledDevice;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.Exemption;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.registry.RegionViews;
+import io.gridshed.server.registry.RegistryReader;
+import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.region.proto.ClockReading;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.server.region.proto.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

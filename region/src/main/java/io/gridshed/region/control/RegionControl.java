@@ -1,10 +1,5 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.auth.AuditRecorder;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -14,6 +9,11 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.auth.AuditRecorder;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

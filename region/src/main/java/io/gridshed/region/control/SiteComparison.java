@@ -1,6 +1,6 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.region.ControlTiming;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.region.proto.RegionDeviceStatus;
-import io.gridshed.api.region.proto.RegionEventStatus;
-import io.gridshed.api.region.proto.RegionStatus;
-import io.gridshed.api.region.proto.RoundStatus;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.Bitmaps;
@@ -11,6 +7,10 @@ import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.server.region.proto.RegionDeviceStatus;
+import io.gridshed.server.region.proto.RegionEventStatus;
+import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.server.region.proto.RoundStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;

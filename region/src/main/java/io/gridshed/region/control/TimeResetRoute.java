@@ -1,9 +1,9 @@
 package io.gridshed.region.control;
 
-import io.gridshed.api.auth.Permission;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.operator.TimeReset;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.TimeReset;
+import io.gridshed.server.http.Route;
 import java.time.Instant;
 
 /** Lets an administrator take back a logged time that is ahead of the other sites. */

@@ -1,6 +1,6 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.api.operator.EventAlarm;
+import io.gridshed.client.operator.EventAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.region.control.ControlPlane;

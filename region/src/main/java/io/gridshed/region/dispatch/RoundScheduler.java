@@ -1,9 +1,5 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.node.NodeRuntime;
-import io.gridshed.api.task.Signal;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.RoundPass;
@@ -21,6 +17,10 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.task.Signal;
+import io.gridshed.server.task.TaskRunner;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;

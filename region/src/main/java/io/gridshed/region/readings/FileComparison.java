@@ -1,7 +1,6 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.readings.ReadingFileReport;
-import io.gridshed.api.readings.proto.ReadingFileReply;
+import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.EnergySplit;
 import io.gridshed.core.readings.ReadingBatch;
@@ -13,6 +12,7 @@ import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.server.readings.proto.ReadingFileReply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.readings.proto.ReadingFileBatch;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 

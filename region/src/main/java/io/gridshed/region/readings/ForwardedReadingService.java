@@ -1,9 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.readings.proto.ForwardedReadings;
-import io.gridshed.api.readings.proto.ForwardingReply;
-import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
-import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
@@ -12,6 +8,10 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.server.readings.proto.ForwardedReadings;
+import io.gridshed.server.readings.proto.ForwardingReply;
+import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.stub.StreamObserver;
 
 /** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */

@@ -1,9 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.readings.proto.FaultyMeterList;
-import io.gridshed.api.readings.proto.FaultyMeterRequest;
-import io.gridshed.api.readings.proto.MeterServiceGrpc;
-import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -14,6 +10,10 @@ import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.readings.proto.FaultyMeterList;
+import io.gridshed.server.readings.proto.FaultyMeterRequest;
+import io.gridshed.server.readings.proto.MeterServiceGrpc;
+import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;

@@ -1,10 +1,6 @@
 package io.gridshed.region.readings;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.gridshed.api.readings.proto.ReadingFileBatch;
-import io.gridshed.api.readings.proto.ReadingFileReply;
-import io.gridshed.api.readings.proto.RegionReadingsServiceGrpc;
-import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
@@ -13,6 +9,10 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
+import io.gridshed.server.readings.proto.ReadingFileReply;
+import io.gridshed.server.readings.proto.RegionReadingsServiceGrpc;
+import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;

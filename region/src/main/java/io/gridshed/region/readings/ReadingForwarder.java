@@ -1,9 +1,6 @@
 package io.gridshed.region.readings;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.api.readings.proto.ForwardedReadings;
-import io.gridshed.api.readings.proto.ForwardingReply;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -13,6 +10,9 @@ import io.gridshed.core.readings.proto.OutboxRemoval;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.readings.proto.ForwardedReadings;
+import io.gridshed.server.readings.proto.ForwardingReply;
+import io.gridshed.server.task.TaskRunner;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.UnknownRangeLimits;

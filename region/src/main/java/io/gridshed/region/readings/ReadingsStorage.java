@@ -1,7 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.region.readings.store.SegmentStore;
@@ -9,6 +7,8 @@ import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -1,9 +1,6 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.config.RegionConfig;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.readings.proto.ReadingForwardingServiceGrpc;
-import io.gridshed.api.task.TaskRunner;
+import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -14,6 +11,9 @@ import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
+import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import java.time.Duration;
 import java.util.List;

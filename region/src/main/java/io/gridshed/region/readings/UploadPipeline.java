@@ -1,10 +1,10 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.task.TaskRunner;
 import java.util.function.LongSupplier;
 
 /** The stages between a node's gateway and the readings log: routing by owner, validation and group commit. */

@@ -1,14 +1,14 @@
 package io.gridshed.region.readings;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.readings.proto.RelayRequest;
-import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
-import io.gridshed.api.rpc.SiteCaller;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.readings.proto.RelayRequest;
+import io.gridshed.server.readings.proto.UploadRelayServiceGrpc;
+import io.gridshed.server.rpc.SiteCaller;
+import io.gridshed.server.task.TaskRunner;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.api.readings.proto.RelayReply;
-import io.gridshed.api.readings.proto.RelayRequest;
-import io.gridshed.api.readings.proto.UploadRelayServiceGrpc;
-import io.gridshed.api.rpc.RpcResponses;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.readings.proto.RelayReply;
+import io.gridshed.server.readings.proto.RelayRequest;
+import io.gridshed.server.readings.proto.UploadRelayServiceGrpc;
+import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.stub.StreamObserver;
 
 /** Commits the entries of a non-voter's {@link UploadRelay}. Calls block; they run on virtual threads. */

@@ -2,7 +2,6 @@ package io.gridshed.region.results;
 
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
-import io.gridshed.api.results.ResultEncoding;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.ResultSummary;
@@ -12,6 +11,7 @@ import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
+import io.gridshed.server.results.ResultEncoding;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

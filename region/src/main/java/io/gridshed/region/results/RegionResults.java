@@ -1,15 +1,15 @@
 package io.gridshed.region.results;
 
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.NodeContext;
-import io.gridshed.api.results.RegionResultsClient;
-import io.gridshed.api.results.RegionalResultRoutes;
-import io.gridshed.api.task.TaskRunner;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.RegionalResultRoutes;
+import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,6 @@
 package io.gridshed.region.results;
 
-import io.gridshed.api.config.RegionConfig;
-import io.gridshed.api.node.NodeRuntime;
-import io.gridshed.api.node.ThreadPriorities;
+import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
@@ -12,6 +10,8 @@ import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.node.ThreadPriorities;
 import io.grpc.Status;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -1,7 +1,6 @@
 package io.gridshed.region.results;
 
 import com.google.common.collect.Iterables;
-import io.gridshed.api.task.TaskRunner;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
@@ -10,6 +9,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.task.TaskRunner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

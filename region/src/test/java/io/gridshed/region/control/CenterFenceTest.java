@@ -5,7 +5,7 @@ import static io.gridshed.region.control.ControlMessages.createEpochChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.operator.CenterFence;
+import io.gridshed.client.operator.CenterFence;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Fence;

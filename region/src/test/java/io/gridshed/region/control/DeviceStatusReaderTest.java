@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
-import io.gridshed.api.operator.DeviceDetails;
-import io.gridshed.api.operator.DeviceDetails.Curtailment;
-import io.gridshed.api.operator.DeviceDetails.Phase;
-import io.gridshed.api.operator.RegionViews;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.DeviceDetails.Curtailment;
+import io.gridshed.client.operator.DeviceDetails.Phase;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.server.registry.RegionViews;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;

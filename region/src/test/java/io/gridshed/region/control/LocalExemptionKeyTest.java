@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.OperationResponse;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.LocalAction;

@@ -6,13 +6,13 @@ import static io.gridshed.region.control.ControlMessages.createSpec;
 import static io.gridshed.region.control.ManualTimeSource.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.api.region.proto.DeliverEventResponse;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.region.proto.DeliverEventResponse;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;

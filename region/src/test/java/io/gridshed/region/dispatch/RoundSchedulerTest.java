@@ -3,7 +3,6 @@ package io.gridshed.region.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.gridshed.api.node.NodeRuntime;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -17,6 +16,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.region.control.FakeControlPlane;
+import io.gridshed.server.node.NodeRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;

@@ -11,7 +11,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
-import io.gridshed.api.node.SystemTimeSource;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
@@ -29,6 +28,7 @@ import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.node.SystemTimeSource;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.api.readings.proto.ReadingFileBatch;
-import io.gridshed.api.readings.proto.ReadingFileReply;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingQuery;
@@ -19,6 +17,8 @@ import io.gridshed.region.control.ControlMessages;
 import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
+import io.gridshed.server.readings.proto.ReadingFileReply;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;

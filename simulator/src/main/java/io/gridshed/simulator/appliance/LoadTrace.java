@@ -1,9 +1,9 @@
 package io.gridshed.simulator.appliance;
 
 import com.google.common.primitives.Doubles;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.readings.ReadingColumns;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.readings.ReadingColumns;
 import it.unimi.dsi.fastutil.longs.Long2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleSortedMap;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.gridshed.simulator.check;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;

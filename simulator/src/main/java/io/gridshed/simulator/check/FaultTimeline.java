@@ -7,7 +7,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeRangeSet;
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import io.gridshed.simulator.history.ServerFaultRecord.Server;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ResultRecord;

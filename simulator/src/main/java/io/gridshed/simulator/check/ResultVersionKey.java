@@ -1,6 +1,6 @@
 package io.gridshed.simulator.check;
 
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import java.util.Objects;

@@ -3,11 +3,11 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.http.Problem;
-import io.gridshed.api.http.ProblemType;
-import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.operator.UploadReport;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.Problem;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.UploadReport;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 

@@ -4,24 +4,24 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.gateway.proto.Digest;
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.node.NodeContext;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.gateway.digest.Digests;
+import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.region.RegionAdapters;
 import io.gridshed.region.RegionNode;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.control.RegionControl;
-import io.gridshed.region.gateway.digest.Digests;
-import io.gridshed.region.gateway.shard.GatewayDependencies;
 import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.Host;
@@ -58,7 +58,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     }
 
     ControlPlane getControl() {
-        return requireNonNull(dependencies).control();
+        return (ControlPlane) requireNonNull(dependencies).control();
     }
 
     RegionStateMachine getState() {

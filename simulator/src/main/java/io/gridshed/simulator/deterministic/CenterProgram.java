@@ -1,11 +1,11 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.api.http.Route;
-import io.gridshed.api.node.LogKind;
 import io.gridshed.center.CenterNode;
 import io.gridshed.center.WallClockService;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import io.gridshed.api.operator.DeviceDetails;
+import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.RegistryModel;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.Outcome;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.ExemptionModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.format.Mappers;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBlock;

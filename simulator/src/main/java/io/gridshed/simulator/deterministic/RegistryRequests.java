@@ -3,12 +3,12 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import io.gridshed.api.operator.CredentialsRequest;
-import io.gridshed.api.operator.DeviceListRequest;
-import io.gridshed.api.operator.ImportReport;
-import io.gridshed.api.operator.MoveRequest;
-import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.operator.ProgramLimits;
+import io.gridshed.client.operator.CredentialsRequest;
+import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.ImportReport;
+import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DeviceType;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.operator.Outcome;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.simulator.deterministic.model.ReferenceModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;

@@ -1,10 +1,10 @@
 package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.operator.Outcome;
-import io.gridshed.api.readings.ReadingFileReport;
-import io.gridshed.api.readings.ReadingsClient;
-import io.gridshed.api.results.ResultResponses;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingsClient;
+import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;

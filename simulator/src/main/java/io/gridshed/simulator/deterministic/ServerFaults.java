@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;

@@ -2,10 +2,10 @@ package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterSecrets;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.RegionConfig;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.RegionConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

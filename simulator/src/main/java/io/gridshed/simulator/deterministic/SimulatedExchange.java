@@ -2,8 +2,8 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.http.Exchange;
-import io.gridshed.api.http.Request;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.server.http.Exchange;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 record SimulatedExchange(ApiCall call, String idempotencyKey) implements Exchange {
     @Override
     public @Nullable String findHeader(String name) {
-        return name.equals(Request.IDEMPOTENCY_KEY_HEADER) ? idempotencyKey : null;
+        return name.equals(ApiRequest.IDEMPOTENCY_KEY_HEADER) ? idempotencyKey : null;
     }
 
     @Override

@@ -2,14 +2,14 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.api.node.LogKind;
-import io.gridshed.api.operator.CenterFence;
-import io.gridshed.api.operator.Outcome;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.client.operator.CenterFence;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.log.LogBackup;
 import io.gridshed.simulator.deterministic.log.LogGroup;

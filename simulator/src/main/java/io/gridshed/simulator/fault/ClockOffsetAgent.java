@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * through which server code reads that clock, so the server has no fault switch of its own.
  */
 public final class ClockOffsetAgent implements ClassFileTransformer {
-    private static final String CLOCK_CLASS = "io/gridshed/api/node/SystemTimeSource";
+    private static final String CLOCK_CLASS = "io/gridshed/server/node/SystemTimeSource";
     private static final String CLOCK_METHOD = "getEpochMillis";
 
     private static MemorySegment offsetSegment = MemorySegment.NULL;

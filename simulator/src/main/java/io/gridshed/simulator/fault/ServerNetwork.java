@@ -2,10 +2,10 @@ package io.gridshed.simulator.fault;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.config.NodePort;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.server.cluster.ClusterLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.gridshed.simulator.fault;
 
-import io.gridshed.api.cluster.ClusterMonitor;
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.NodeConfig;
-import io.gridshed.api.http.NodeInfo;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.http.NodeInfo;
 import io.gridshed.core.format.EnumNames;
+import io.gridshed.server.cluster.ClusterMonitor;
+import io.gridshed.server.cluster.Polling;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.fleet;
 
 import com.google.common.io.Closer;
-import io.gridshed.api.node.Futures;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.server.node.Futures;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;

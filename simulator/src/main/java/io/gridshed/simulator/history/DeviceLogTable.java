@@ -1,8 +1,8 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.collect.ImmutableBiMap;
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.format.EnumNames;
 import java.io.IOException;
 import java.util.Arrays;

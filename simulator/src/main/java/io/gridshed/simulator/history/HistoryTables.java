@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.csv.CsvWriter;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

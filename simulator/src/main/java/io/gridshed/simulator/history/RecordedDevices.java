@@ -1,6 +1,6 @@
 package io.gridshed.simulator.history;
 
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
 
 /** Gives the devices of {@code devices.csv} dense indexes, in file order. Thread-safe. */

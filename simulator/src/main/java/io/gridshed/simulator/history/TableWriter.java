@@ -1,8 +1,8 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.api.csv.CsvWriter;
-import io.gridshed.api.node.ThreadPriorities;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.server.node.ThreadPriorities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.scenario.Scenario;

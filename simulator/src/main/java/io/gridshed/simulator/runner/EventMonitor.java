@@ -1,12 +1,12 @@
 package io.gridshed.simulator.runner;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.EventState;
-import io.gridshed.api.operator.EventStatus;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.RegionEventStatus;
-import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.EventState;
+import io.gridshed.client.operator.EventStatus;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.population.Population;

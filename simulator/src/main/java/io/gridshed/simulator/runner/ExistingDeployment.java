@@ -1,10 +1,10 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.cluster.Polling;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.cluster.Polling;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.scenario.Scenario;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.cluster.ClusterInitializer;
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.cluster.ClusterMonitor;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.ClusterMonitor;
 import io.gridshed.simulator.fault.FaultyCluster;
 import io.gridshed.simulator.fault.ServerNetwork;
 import io.gridshed.simulator.fault.ServerStep;

@@ -1,14 +1,14 @@
 package io.gridshed.simulator.runner;
 
 import com.google.common.collect.Lists;
-import io.gridshed.api.operator.AmendRequest;
-import io.gridshed.api.operator.CancelRequest;
-import io.gridshed.api.operator.Checks;
-import io.gridshed.api.operator.EventRequest;
-import io.gridshed.api.operator.ExemptionKind;
-import io.gridshed.api.operator.ExemptionRequest;
-import io.gridshed.api.operator.MoveRequest;
-import io.gridshed.api.operator.Scope;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.scenario.OperatorStep;

@@ -2,9 +2,9 @@ package io.gridshed.simulator.runner;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.gridshed.api.operator.EventSummary;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.scenario.OperatorStep;

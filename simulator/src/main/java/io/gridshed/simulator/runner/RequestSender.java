@@ -1,10 +1,10 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.OperationResponse;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.Outcome;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.HistoryFile;

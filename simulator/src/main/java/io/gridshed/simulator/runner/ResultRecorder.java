@@ -1,9 +1,9 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.format.Mappers;
-import io.gridshed.api.http.ProblemException;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.results.ResultsClient;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;

@@ -1,9 +1,9 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.operator.EventStatus;
-import io.gridshed.api.operator.OperatorClient;
-import io.gridshed.api.operator.RegionEventStatus;
-import io.gridshed.api.operator.RoundStatus;
+import io.gridshed.client.operator.EventStatus;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;

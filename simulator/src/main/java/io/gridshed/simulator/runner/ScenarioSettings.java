@@ -2,10 +2,10 @@ package io.gridshed.simulator.runner;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.format.InvalidInputException;
-import io.gridshed.api.format.Mappers;
 import io.gridshed.center.CenterSettings;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.simulator.scenario.Scenario;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.gridshed.simulator.runner;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.gridshed.api.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.ClusterDirectory;
-import io.gridshed.api.operator.OperatorClient;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Fleet;

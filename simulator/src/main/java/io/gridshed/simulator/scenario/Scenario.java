@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.config.RegionConfig;
+import io.gridshed.client.config.RegionConfig;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fleet.settings.ClockSettings;

@@ -3,7 +3,7 @@ package io.gridshed.simulator.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.api.config.ClusterConfig;
+import io.gridshed.client.config.ClusterConfig;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -36,8 +36,7 @@ public enum InjectedBug {
                     code -> BuggyMethods.emitCall(code.aload(1), "dropSequenceNumber")
                             .astore(1))),
     ACKNOWLEDGEMENT_BEFORE_COMMIT(
-            Promise.P7,
-            Patch.replaceBody("region.gateway.shard.UploadBatcher$SubmittedBatch", "commit", "completeAtOnce")),
+            Promise.P7, Patch.replaceBody("gateway.shard.UploadBatcher$SubmittedBatch", "commit", "completeAtOnce")),
     NO_DEDUPLICATION_OF_READINGS(
             Promise.P7,
             new Patch(

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.api.format.Mappers;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.BehaviorSettings;

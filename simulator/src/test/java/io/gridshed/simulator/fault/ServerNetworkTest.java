@@ -3,9 +3,9 @@ package io.gridshed.simulator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.cluster.ClusterLayout;
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.config.NodePort;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.server.cluster.ClusterLayout;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

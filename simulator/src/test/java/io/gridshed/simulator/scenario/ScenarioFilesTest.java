@@ -3,7 +3,7 @@ package io.gridshed.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.verification;
 
-import io.gridshed.api.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.verification.DeviceReadings;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic.model;
 
-import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic.model;
 
-import io.gridshed.api.config.ClusterConfig;
-import io.gridshed.api.operator.Outcome;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic.model;
 
 import com.google.common.collect.Iterables;
-import io.gridshed.api.operator.ExemptionRequest;
+import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.simulator.check.Promise;
 import java.util.ArrayList;
 import java.util.List;

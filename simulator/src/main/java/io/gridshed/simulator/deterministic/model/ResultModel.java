@@ -3,7 +3,7 @@ package io.gridshed.simulator.deterministic.model;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
-import io.gridshed.api.results.ResultResponses;
+import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.verification.DeviceReadings;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.api.rpc.NodeChannels;
-import io.gridshed.api.rpc.SiteCaller;
+import io.gridshed.server.rpc.NodeChannels;
+import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.api.task.TimedWaiter;
+import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.api.rpc.SiteCaller;
-import io.gridshed.api.rpc.SiteClient;
+import io.gridshed.server.rpc.SiteCaller;
+import io.gridshed.server.rpc.SiteClient;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;

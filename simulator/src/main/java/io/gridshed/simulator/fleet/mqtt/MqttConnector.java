@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.mqtt;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.mqtt.MqttBinding;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.population;
 
-import io.gridshed.api.csv.CsvReader;
-import io.gridshed.api.format.InvalidInputException;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.timer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.api.node.ThreadPriorities;
+import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;

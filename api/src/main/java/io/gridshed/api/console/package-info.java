@@ -1,5 +1,0 @@
-/** Serves the web console, and tells it who is signed in and where. */
-@NullMarked
-package io.gridshed.api.console;
-
-import org.jspecify.annotations.NullMarked;

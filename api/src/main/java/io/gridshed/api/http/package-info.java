@@ -1,5 +1,0 @@
-/** The HTTPS server, its routes and RFC 9457 errors. */
-@NullMarked
-package io.gridshed.api.http;
-
-import org.jspecify.annotations.NullMarked;

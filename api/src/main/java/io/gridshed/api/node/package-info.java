@@ -1,5 +1,0 @@
-/** What every server process shares: its context, clock and life cycle. */
-@NullMarked
-package io.gridshed.api.node;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-package io.gridshed.api.operator;
-
-import java.time.Instant;
-
-/** The time that a cell has logged in place of a wrong, later one. */
-public record TimeReset(Instant regionTime) {
-    public static final String PATH = "/v1/time-resets";
-}

@@ -1,5 +1,0 @@
-/** The JSON records of the operator API, and its client. */
-@NullMarked
-package io.gridshed.api.operator;
-
-import org.jspecify.annotations.NullMarked;

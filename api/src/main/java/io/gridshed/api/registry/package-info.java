@@ -1,5 +1,0 @@
-/** The lookup of devices, homes and exemptions, which the center and the regions both serve. */
-@NullMarked
-package io.gridshed.api.registry;
-
-import org.jspecify.annotations.NullMarked;

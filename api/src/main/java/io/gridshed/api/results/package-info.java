@@ -1,5 +1,0 @@
-/** Result versions over RPC and HTTP: the routes that the center and the regions share, and their client. */
-@NullMarked
-package io.gridshed.api.results;
-
-import org.jspecify.annotations.NullMarked;

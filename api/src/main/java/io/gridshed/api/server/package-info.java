@@ -1,5 +1,0 @@
-/** What a center node and a region node share: their life cycle and their operator API. */
-@NullMarked
-package io.gridshed.api.server;
-
-import org.jspecify.annotations.NullMarked;

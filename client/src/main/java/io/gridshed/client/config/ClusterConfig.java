@@ -1,0 +1,198 @@
+package io.gridshed.client.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.yaml}, which is the same on every node.
+ *
+ * @param readingIntervalS the deployment's interval grid, in seconds
+ * @param settings overrides of each subsystem's defaults, by section name
+ */
+public record ClusterConfig(
+        int formatVersion,
+        int readingIntervalS,
+        List<RegionConfig> regions,
+        List<NodeConfig> nodes,
+        Map<String, JsonNode> settings) {
+    public static final int FORMAT_VERSION = 1;
+    /** The site of the center's nodes. */
+    public static final String CENTER = CenterState.CENTER_SITE;
+
+    private static final List<String> SETTINGS_SECTIONS =
+            List.of("center", "dispatch", "gateway", "openadr", "readings", "results");
+    private static final Pattern NAME = Pattern.compile("[a-z]([a-z0-9-]{0,46}[a-z0-9])?");
+
+    public ClusterConfig {
+        checkArgument(
+                formatVersion == FORMAT_VERSION,
+                "format_version=%s is not supported; expected %s",
+                formatVersion,
+                FORMAT_VERSION);
+        checkArgument(
+                readingIntervalS > 0 && 3600 % readingIntervalS == 0,
+                "reading_interval_s=%s must divide 3600",
+                readingIntervalS);
+        checkArgument(regions != null && !regions.isEmpty(), "regions must list at least one region");
+        checkArgument(nodes != null, "nodes is required");
+        regions = List.copyOf(regions);
+        nodes = List.copyOf(nodes);
+        settings = settings == null ? Map.of() : new TreeMap<>(settings);
+        for (String section : settings.keySet()) {
+            checkArgument(
+                    SETTINGS_SECTIONS.contains(section),
+                    "unknown key 'settings.%s'; expected one of %s",
+                    section,
+                    SETTINGS_SECTIONS);
+        }
+        checkTopology(regions, nodes);
+        for (RegionConfig region : regions) {
+            var _ = createNodeList(nodes, region.name());
+        }
+    }
+
+    @JsonIgnore
+    public List<String> getRegionNames() {
+        return regions.stream().map(RegionConfig::name).toList();
+    }
+
+    /** Returns {@link #CENTER} and then the regions. */
+    @JsonIgnore
+    public List<String> getSiteNames() {
+        List<String> sites = new ArrayList<>(getRegionNames());
+        sites.addFirst(CENTER);
+        return sites;
+    }
+
+    @JsonIgnore
+    public List<String> getNodeIds() {
+        return nodes.stream().map(NodeConfig::id).toList();
+    }
+
+    public RegionConfig getRegion(String name) {
+        return regions.stream()
+                .filter(region -> region.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "unknown region '" + name + "'; expected one of " + getRegionNames()));
+    }
+
+    /** Throws {@link InvalidInputException} unless {@code site} is the center or a region. */
+    public void checkSite(String site) {
+        if (!getSiteNames().contains(site)) {
+            throw new InvalidInputException("--site=" + site + " must be one of " + getSiteNames());
+        }
+    }
+
+    public NodeConfig getNode(String id) {
+        return nodes.stream()
+                .filter(node -> node.id().equals(id))
+                .findFirst()
+                .orElseThrow(
+                        () -> new InvalidInputException("unknown node '" + id + "'; expected one of " + getNodeIds()));
+    }
+
+    /** Returns the nodes of {@code site}, voters or not, in the order of the file. */
+    public List<NodeConfig> getSiteNodes(String site) {
+        return nodes.stream().filter(node -> node.site().equals(site)).toList();
+    }
+
+    public List<NodeConfig> getVoters(String site) {
+        return getSiteNodes(site).stream().filter(NodeConfig::isVoter).toList();
+    }
+
+    /** Returns {@code defaults} with the keys under {@code settings.<section>} replacing its values. */
+    public <T> T getSettings(String section, Class<T> type, T defaults) {
+        checkArgument(SETTINGS_SECTIONS.contains(section), "section=%s is not a settings section", section);
+        JsonNode overrides = settings.get(section);
+        if (overrides == null || overrides.isNull()) {
+            return defaults;
+        }
+        try {
+            JsonNode merged = Mappers.JSON
+                    .readerForUpdating(Mappers.JSON.<JsonNode>valueToTree(defaults))
+                    .readValue(overrides);
+            return Mappers.JSON.treeToValue(merged, type);
+        } catch (JsonProcessingException e) {
+            throw new InvalidInputException("cluster.yaml, settings." + section + ": " + Mappers.describeError(e), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns a copy in which {@code value}, a settings record or a map of keys, is the content of a section. */
+    public ClusterConfig withSettings(String section, Object value) {
+        Map<String, JsonNode> newSettings = new TreeMap<>(settings);
+        newSettings.put(section, Mappers.JSON.valueToTree(value));
+        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, newSettings);
+    }
+
+    public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+        return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings);
+    }
+
+    /** Returns the addresses at which devices reach those of {@code nodes} that belong to {@code region}. */
+    public static NodeList createNodeList(List<NodeConfig> nodes, String region) {
+        List<NodeAddress> addresses = nodes.stream()
+                .filter(node -> node.site().equals(region))
+                .map(node -> new NodeAddress(
+                        node.publicHost(),
+                        node.getPort(NodePort.DEVICE_UDP),
+                        node.getPort(NodePort.BACKLOG_UDP),
+                        node.getPort(NodePort.MQTT)))
+                .toList();
+        try {
+            return new NodeList(addresses);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "region %s: its node list must fit one datagram, but %s; use shorter public_host values or fewer nodes"
+                            .formatted(region, e.getMessage()),
+                    e);
+        }
+    }
+
+    static void checkName(String key, @Nullable String value) {
+        checkArgument(
+                value != null && NAME.matcher(value).matches(),
+                "%s=%s must have 1 to 48 lowercase letters, digits and hyphens, and start with a letter",
+                key,
+                value);
+    }
+
+    private static void checkTopology(List<RegionConfig> regions, List<NodeConfig> nodes) {
+        Set<String> sites = new HashSet<>(Set.of(CENTER));
+        for (RegionConfig region : regions) {
+            checkArgument(sites.add(region.name()), "region %s is listed twice", region.name());
+        }
+        Set<String> nodeIds = new HashSet<>();
+        for (NodeConfig node : nodes) {
+            checkArgument(nodeIds.add(node.id()), "node %s is listed twice", node.id());
+            checkArgument(sites.contains(node.site()), "node %s: site=%s is not listed", node.id(), node.site());
+            checkArgument(node.isVoter() || !node.isCenter(), "node %s: a center node must be a voter", node.id());
+        }
+        for (String site : sites) {
+            checkArgument(
+                    nodes.stream().anyMatch(node -> node.site().equals(site) && node.isVoter()),
+                    "site %s has no voter",
+                    site);
+        }
+    }
+}

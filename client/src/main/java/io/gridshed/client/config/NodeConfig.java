@@ -1,0 +1,83 @@
+package io.gridshed.client.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import java.net.InetSocketAddress;
+import java.net.URI;
+
+/**
+ * One server process.
+ *
+ * @param site {@link ClusterConfig#CENTER} or the name of a region
+ * @param host the name or address that other nodes dial
+ * @param bindHost the local address on which the node listens
+ * @param publicHost the name or address that devices and operators dial
+ */
+public record NodeConfig(
+        String id, String site, Role role, String host, String bindHost, String publicHost, int basePort) {
+    public enum Role {
+        VOTER,
+        /** Follows the logs and serves devices, but neither votes nor leads. */
+        NON_VOTER
+    }
+
+    public NodeConfig {
+        ClusterConfig.checkName("id", id);
+        ClusterConfig.checkName("site", site);
+        checkArgument(role != null, "node %s: role is required (voter or non_voter)", id);
+        checkArgument(
+                host != null && bindHost != null && publicHost != null,
+                "node %s: host, bind_host and public_host are required",
+                id);
+        host = parseHost(id, "host", host);
+        bindHost = parseHost(id, "bind_host", bindHost);
+        publicHost = parseHost(id, "public_host", publicHost);
+        checkArgument(
+                basePort >= 1 && basePort + NodePort.COUNT <= 65_536,
+                "node %s: base_port=%s must leave %s ports below 65536",
+                id,
+                basePort,
+                NodePort.COUNT);
+    }
+
+    @JsonIgnore
+    public boolean isVoter() {
+        return role == Role.VOTER;
+    }
+
+    @JsonIgnore
+    public boolean isCenter() {
+        return site.equals(ClusterConfig.CENTER);
+    }
+
+    public int getPort(NodePort port) {
+        return basePort + port.ordinal();
+    }
+
+    public InetSocketAddress getBindAddress(NodePort port) {
+        return new InetSocketAddress(bindHost, getPort(port));
+    }
+
+    /** Returns the base address of the node's operator API. */
+    @JsonIgnore
+    public URI getOperatorUri() {
+        return URI.create("https://" + HostAndPort.fromParts(publicHost, getPort(NodePort.HTTPS)));
+    }
+
+    /** Returns {@code value} without the brackets of an IPv6 address. */
+    private static String parseHost(String nodeId, String key, String value) {
+        if (value.startsWith("[") && InetAddresses.isUriInetAddress(value)) {
+            return value.substring(1, value.length() - 1);
+        }
+        checkArgument(
+                value.matches("[\\w.-]+") || InetAddresses.isInetAddress(value),
+                "node %s: %s='%s' must be a host name or an IP address, without a port",
+                nodeId,
+                key,
+                value);
+        return value;
+    }
+}

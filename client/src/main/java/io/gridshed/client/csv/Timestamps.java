@@ -1,0 +1,122 @@
+package io.gridshed.client.csv;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the unambiguous spellings of a date and time that spreadsheets and meter systems write. */
+public final class Timestamps {
+    private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\d{1,2}[/-]\\d{1,2}[/-]\\d{2,4}\\b.*");
+    private static final List<DateTimeFormatter> FORMATS = Stream.of(
+                    "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
+            .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", "[ ]a")))
+            .toList();
+
+    private Timestamps() {}
+
+    /**
+     * @param zone the time zone of a value without an offset, or null to require an offset
+     * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
+     */
+    public static Instant parseTimestamp(String text, @Nullable ZoneId zone) {
+        List<Instant> instants = parseOccurrences(text, zone);
+        if (instants.size() > 1) {
+            throw new IllegalArgumentException(describeClockChange("occurs twice", zone));
+        }
+        return instants.getFirst();
+    }
+
+    /**
+     * Parses the end of a period, as {@link #parseTimestamp} does. A date without a time includes its whole day, and a
+     * time that occurs twice is the later one.
+     */
+    public static Instant parseEnd(String text, ZoneId zone, @Nullable DateFormat dateFormat) {
+        if (text.contains(":")) {
+            return parseOccurrences(text, zone, dateFormat).getLast();
+        }
+        LocalDate date = parseOccurrences(text + " 12:00", zone, dateFormat)
+                .getFirst()
+                .atZone(zone)
+                .toLocalDate();
+        return date.plusDays(1).atStartOfDay(zone).toInstant();
+    }
+
+    /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */
+    static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
+        if (dateFormat == null && hasAmbiguousDate(text)) {
+            throw new IllegalArgumentException(
+                    "has an ambiguous order of day and month; write the date as YYYY-MM-DD, or"
+                            + " state the date format, as in --date-format " + DateFormat.MONTH_FIRST);
+        }
+        return parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
+    }
+
+    /** As {@link #parseTimestamp}, but returns both instants of a local time that occurs twice, the earlier first. */
+    static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone) {
+        TemporalAccessor parsed = parseFields(text);
+        LocalDateTime local = LocalDateTime.from(parsed);
+        ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
+        if (offset != null) {
+            return List.of(local.toInstant(offset));
+        }
+        if (zone == null) {
+            throw new IllegalArgumentException(
+                    "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone, as in --time-zone America/Chicago");
+        }
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.isEmpty()) {
+            throw new IllegalArgumentException(describeClockChange("does not exist", zone));
+        }
+        return offsets.stream().map(local::toInstant).toList();
+    }
+
+    /** Returns whether {@code text} starts with a date that needs a {@link DateFormat}. */
+    static boolean hasAmbiguousDate(String text) {
+        return DAY_OR_MONTH_FIRST.matcher(text).matches();
+    }
+
+    private static String describeClockChange(String predicate, @Nullable ZoneId zone) {
+        return "%s in time zone %s because of a daylight-saving change; add a UTC offset".formatted(predicate, zone);
+    }
+
+    private static TemporalAccessor parseFields(String text) {
+        if (hasAmbiguousDate(text)) {
+            throw new IllegalArgumentException("has an ambiguous order of day and month; write the date as YYYY-MM-DD");
+        }
+        DateTimeParseException failure = null;
+        for (DateTimeFormatter format : FORMATS) {
+            try {
+                return format.parse(text);
+            } catch (DateTimeParseException e) {
+                failure = e;
+            }
+        }
+        throw new IllegalArgumentException("is not a date and time, such as 2026-07-01T17:00:00Z", failure);
+    }
+
+    private static DateTimeFormatter createFormat(String datePattern, String hourPattern, String markerPattern) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(datePattern + "['T'][ ]" + hourPattern + ":mm[:ss]")
+                .optionalStart()
+                .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                .optionalEnd()
+                .appendPattern(markerPattern + "[ ][XXX][XX][X]['UTC']")
+                .toFormatter(Locale.ENGLISH)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+}

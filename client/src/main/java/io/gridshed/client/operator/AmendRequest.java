@@ -1,0 +1,47 @@
+package io.gridshed.client.operator;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to a scheduled or running event. An absent field keeps its value.
+ *
+ * @param start can change until the event or its ramp-in begins. The end does not move with it.
+ * @param commandLimitPercent the limit on commanded load, as a percentage of the target
+ * @param confirm accepts a target far above capacity, or a very long event
+ */
+public record AmendRequest(
+        @Nullable Double targetMw,
+        @Nullable Instant start,
+        @Nullable Instant end,
+        @Nullable Long restoreWindowS,
+        @Nullable Integer commandLimitPercent,
+        @Nullable Boolean confirm) {
+    private static final int MIN_COMMAND_LIMIT_PERCENT = 100;
+    private static final int MAX_COMMAND_LIMIT_PERCENT = 2000;
+
+    public AmendRequest {
+        Checks.checkInput(
+                targetMw != null
+                        || start != null
+                        || end != null
+                        || restoreWindowS != null
+                        || commandLimitPercent != null,
+                "Give at least one of target_mw, start, end, restore_window_s and command_limit_percent");
+        Checks.checkRange("target_mw", targetMw, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);
+        Checks.checkTime("start", start);
+        Checks.checkTime("end", end);
+        Checks.checkRange("restore_window_s", restoreWindowS, 0, EventRequest.MAX_RESTORE_WINDOW_S);
+        Checks.checkRange(
+                "command_limit_percent", commandLimitPercent, MIN_COMMAND_LIMIT_PERCENT, MAX_COMMAND_LIMIT_PERCENT);
+    }
+
+    /** Creates a request that keeps the start and the limit on commanded load. */
+    public AmendRequest(
+            @Nullable Double targetMw,
+            @Nullable Instant end,
+            @Nullable Long restoreWindowS,
+            @Nullable Boolean confirm) {
+        this(targetMw, null, end, restoreWindowS, null, confirm);
+    }
+}

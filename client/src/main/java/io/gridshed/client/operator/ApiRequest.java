@@ -1,0 +1,104 @@
+package io.gridshed.client.operator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.net.UrlEscapers;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.MediaTypes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for {@link OperatorClient}. It may be sent more than once, so it must be idempotent.
+ *
+ * @param target the encoded path and query
+ * @param attemptTimeout how long one node has to send the response's headers before the next node is tried, and how
+ *     long it may then send nothing
+ * @param hedgeDelay after this time without an answer the next node gets the request too; null for never
+ */
+public record ApiRequest(
+        String method,
+        String target,
+        String mediaType,
+        BodyPublisher body,
+        @Nullable String idempotencyKey,
+        Duration attemptTimeout,
+        @Nullable Duration hedgeDelay) {
+    public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+    private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(1);
+    private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
+    private static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
+
+    /** Creates a request without a body. Each {@code {name}} in {@code path} is replaced by the next parameter. */
+    public static ApiRequest createRequest(String method, String path, Object... pathParameters) {
+        String target = path;
+        for (Object parameter : pathParameters) {
+            String segment = UrlEscapers.urlFormParameterEscaper()
+                    .escape(parameter.toString())
+                    .replace("+", "%20");
+            target = target.replaceFirst("\\{\\w*}", Matcher.quoteReplacement(segment));
+        }
+        return new ApiRequest(
+                method, target, MediaTypes.JSON, BodyPublishers.noBody(), null, DEFAULT_ATTEMPT_TIMEOUT, null);
+    }
+
+    /** Adds a query parameter, unless {@code value} is null. */
+    public ApiRequest withQuery(String name, @Nullable Object value) {
+        if (value == null) {
+            return this;
+        }
+        String parameter = (target.contains("?") ? "&" : "?") + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
+        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay);
+    }
+
+    public ApiRequest withJson(Object value) {
+        try {
+            BodyPublisher json = BodyPublishers.ofByteArray(Mappers.JSON.writeValueAsBytes(value));
+            return new ApiRequest(method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Uploads {@code file}, with an attempt timeout that allows for a large one. */
+    public ApiRequest withFile(String fileMediaType, Path file) {
+        try {
+            checkArgument(Files.isRegularFile(file) && Files.isReadable(file));
+            return new ApiRequest(
+                    method,
+                    target,
+                    fileMediaType,
+                    BodyPublishers.ofFile(file),
+                    idempotencyKey,
+                    UPLOAD_TIMEOUT,
+                    hedgeDelay);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new InvalidInputException(file + ": the file does not exist or is not readable", e);
+        }
+    }
+
+    public ApiRequest withIdempotencyKey(String key) {
+        Checks.checkIdempotencyKey(key);
+        return new ApiRequest(method, target, mediaType, body, key, attemptTimeout, CHANGE_HEDGE_DELAY);
+    }
+
+    public ApiRequest withAttemptTimeout(Duration timeout) {
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, timeout, hedgeDelay);
+    }
+
+    public ApiRequest withHedgeDelay(Duration delay) {
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, attemptTimeout, delay);
+    }
+}

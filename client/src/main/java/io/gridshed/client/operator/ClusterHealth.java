@@ -1,0 +1,45 @@
+package io.gridshed.client.operator;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The regions as one center node sees them, at most a few seconds old. */
+public record ClusterHealth(String nodeId, @Nullable String centerLeaderId, List<Region> regions) {
+    public enum RegionState {
+        READY,
+        /** Cut off from the center, or without a quorum. */
+        UNREACHABLE,
+        /** The cell answers and is about to get its epoch. */
+        STARTING,
+        /** The cell is not the one that the center registered. */
+        NEEDS_REBUILD,
+        REBUILDING,
+        /** The cell lacks entries that it had confirmed. */
+        CELL_ROLLED_BACK,
+        /** The center lacks changes that it had delivered to the cell. */
+        CENTER_ROLLED_BACK
+    }
+
+    /**
+     * One region. Its counts are from {@code lastContact}, and absent if it has never answered.
+     *
+     * @param detail why the region is not ready
+     * @param pendingChangeCount registry changes that the region has yet to confirm
+     * @param pendingEventIds events whose newest revision the region has yet to confirm
+     */
+    public record Region(
+            String region,
+            ZoneId timeZone,
+            RegionState state,
+            @Nullable String detail,
+            @Nullable Instant lastContact,
+            @Nullable Long epoch,
+            @Nullable Integer deviceCount,
+            @Nullable Integer onlineCount,
+            @Nullable Integer exemptCount,
+            @Nullable Integer optedOutCount,
+            int pendingChangeCount,
+            List<String> pendingEventIds) {}
+}

@@ -1,0 +1,143 @@
+package io.gridshed.client.operator;
+
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device's enrollment and, if its region answers, its live state.
+ *
+ * @param region the region that owns the device, or that owned it last
+ * @param destinationRegion where the device is moving, or has moved
+ * @param meterMinKw with {@code meterMaxKw}, the range of plausible power: as enrolled, or else the default
+ * @param comfortMin degrees Celsius, or percent for a battery or EV charger; absent for the appliance's own limit
+ * @param live absent if the region is unreachable or has not received the device yet
+ */
+public record DeviceDetails(
+        String deviceId,
+        String region,
+        Enrollment enrollment,
+        @Nullable String destinationRegion,
+        DeviceType deviceType,
+        double ratedKw,
+        MeteringKind metering,
+        int refreshS,
+        double meterMinKw,
+        double meterMaxKw,
+        @Nullable String homeId,
+        @Nullable String substation,
+        @Nullable String feeder,
+        @Nullable String program,
+        @Nullable Double comfortMin,
+        @Nullable Double comfortMax,
+        int keyGeneration,
+        @Nullable Live live) {
+
+    /** Removes what {@code role} may not read. */
+    public DeviceDetails redactFor(Role role) {
+        return new DeviceDetails(
+                deviceId,
+                region,
+                enrollment,
+                destinationRegion,
+                deviceType,
+                ratedKw,
+                metering,
+                refreshS,
+                meterMinKw,
+                meterMaxKw,
+                homeId,
+                substation,
+                feeder,
+                program,
+                comfortMin,
+                comfortMax,
+                keyGeneration,
+                live == null ? null : live.redactFor(role));
+    }
+
+    public enum Enrollment {
+        ENROLLED,
+        /** A move or removal is pending. */
+        RELEASING,
+        /** Removed or, in the answer of a region's own API, moved away. */
+        REMOVED
+    }
+
+    /**
+     * What the region knows now. {@code epoch} and {@code index} are the sequence number of the desired state.
+     *
+     * @param exemptions absent if the caller may not read them
+     * @param commands the device's curtailments and releases, oldest first
+     * @param missingHistoryRegions former regions of the device whose commands are not in {@code commands}
+     * @param curtailment what the device is doing, which may differ from the desired state; absent in normal operation
+     */
+    public record Live(
+            long epoch,
+            long index,
+            boolean isCurtailment,
+            @Nullable String eventId,
+            @Nullable Instant expiresAt,
+            boolean isConfirmed,
+            @Nullable Instant lastHeard,
+            @Nullable Double powerKw,
+            boolean isOptedOutLocally,
+            @Nullable List<Exemption> exemptions,
+            int seasonEventCount,
+            List<Command> commands,
+            List<String> missingHistoryRegions,
+            @Nullable Curtailment curtailment) {
+
+        private Live redactFor(Role role) {
+            return new Live(
+                    epoch,
+                    index,
+                    isCurtailment,
+                    eventId,
+                    expiresAt,
+                    isConfirmed,
+                    lastHeard,
+                    role.hasPermission(Permission.READ_DEVICE_POWER) ? powerKw : null,
+                    isOptedOutLocally,
+                    exemptions != null && role.hasPermission(Permission.READ_EXEMPTIONS)
+                            ? Exemption.redactAll(exemptions, role)
+                            : null,
+                    seasonEventCount,
+                    commands,
+                    missingHistoryRegions,
+                    curtailment);
+        }
+    }
+
+    /**
+     * A curtailment that a device holds.
+     *
+     * @param action what the appliance does, in words
+     * @param until when the device returns to normal operation, unless the event is amended or a round releases it earlier
+     */
+    public record Curtailment(Phase phase, String eventId, String action, Instant until) {}
+
+    /** The device is curtailed in every phase but {@link #SCHEDULED}. */
+    public enum Phase {
+        SCHEDULED,
+        ACTIVE,
+        RESTORE_WINDOW,
+        CANCEL_RAMP,
+        /** The device last reported that it was curtailed, and has not confirmed its release. */
+        RELEASE_UNCONFIRMED
+    }
+
+    /**
+     * One change of the desired state.
+     *
+     * @param time when it was issued
+     * @param start when it takes effect, which is later for a scheduled event
+     * @param cause {@code round}, {@code cancel}, {@code exemption} and so on
+     */
+    public record Command(
+            long epoch, long index, Instant time, Instant start, String eventId, boolean isCurtailment, String cause) {}
+}

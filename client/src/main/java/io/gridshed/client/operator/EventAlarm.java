@@ -1,0 +1,40 @@
+package io.gridshed.client.operator;
+
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import java.util.Arrays;
+import java.util.List;
+
+/** A condition of a running event that needs an operator's attention. It clears when the condition ends. */
+public enum EventAlarm {
+    COMMAND_LIMIT(
+            DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT,
+            "commanded load is at its limit, so devices do not respond or meters are wrong. Check the load at the substations before you raise the limit"),
+    OFF_TARGET(DispatchAlarm.DISPATCH_ALARM_OFF_TARGET, "the measured shed stays over 10% from the target"),
+    SHED_UNKNOWN(
+            DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN, "too few devices report to measure the shed, so none is added"),
+    NO_REPORTED_LOAD(
+            DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD,
+            "a group of thermostats reports almost no load, and is not selected from"),
+    DEAD_METERS(
+            DispatchAlarm.DISPATCH_ALARM_DEAD_METERS,
+            "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one");
+
+    private final DispatchAlarm stored;
+    private final String description;
+
+    EventAlarm(DispatchAlarm stored, String description) {
+        this.stored = stored;
+        this.description = description;
+    }
+
+    public static List<EventAlarm> listAlarms(RoundMeasurement measurement) {
+        return Arrays.stream(values())
+                .filter(alarm -> measurement.getAlarmsList().contains(alarm.stored))
+                .toList();
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}

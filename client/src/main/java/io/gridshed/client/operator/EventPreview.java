@@ -1,0 +1,46 @@
+package io.gridshed.client.operator;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an event would do if it were created now. Nothing is reserved.
+ *
+ * @param capacityMw what the reachable regions can hold for the whole event
+ * @param capacityCaveat present if earlier events have not measured enough of the forecast to rely on it
+ * @param deviceCount the devices needed at the start
+ * @param homeCount an estimate of the homes of those devices
+ * @param warnings reasons for which creating the event needs {@code confirm}
+ */
+public record EventPreview(
+        double targetMw,
+        Instant start,
+        Instant end,
+        Instant hardEnd,
+        double capacityMw,
+        @Nullable String capacityCaveat,
+        double shortfallMw,
+        long deviceCount,
+        long homeCount,
+        List<Region> regions,
+        List<String> unreachableRegions,
+        List<String> warnings) {
+    /**
+     * One region's quote.
+     *
+     * @param hourlyCapacityMw one value per hour from the start, if every device were commanded at the start
+     * @param unmeasuredFraction the share of that forecast that no earlier event has measured; it may be off by half
+     */
+    public record Region(
+            String region,
+            ZoneId timeZone,
+            double shareMw,
+            double capacityMw,
+            List<Double> hourlyCapacityMw,
+            double unmeasuredFraction,
+            long candidateCount,
+            long deviceCount,
+            long homeCount) {}
+}

@@ -1,0 +1,58 @@
+package io.gridshed.client.operator;
+
+import io.gridshed.core.center.EventTable;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to create or preview an event.
+ *
+ * @param eventId generated if absent
+ * @param scope the whole fleet if absent
+ * @param start when the target must hold; now if absent
+ * @param durationS seconds from the start to the end; give either this or {@code end}
+ * @param restoreWindowS seconds after the end over which devices return; by default a tenth of the event, capped
+ * @param rampInS seconds before a scheduled start over which the shed rises to the target; 0 if absent
+ * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
+ * @param confirm accepts a target far above capacity, or a very long event
+ */
+public record EventRequest(
+        @Nullable String eventId,
+        @Nullable String name,
+        @Nullable Scope scope,
+        Double targetMw,
+        @Nullable Instant start,
+        @Nullable Instant end,
+        @Nullable Long durationS,
+        @Nullable Long restoreWindowS,
+        @Nullable Long rampInS,
+        @Nullable Integer priority,
+        @Nullable Boolean confirm) {
+    public static final int DEFAULT_PRIORITY = 50;
+    public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
+
+    static final double MIN_TARGET_MW = 0.001;
+    static final double MAX_TARGET_MW = 1_000_000;
+    static final long MAX_RESTORE_WINDOW_S = 7200;
+
+    public EventRequest {
+        Checks.checkName("event_id", eventId);
+        Checks.checkText("name", name);
+        Checks.checkPresent("target_mw", targetMw);
+        Checks.checkRange("target_mw", targetMw, MIN_TARGET_MW, MAX_TARGET_MW);
+        Checks.checkTime("start", start);
+        Checks.checkTime("end", end);
+        Checks.checkInput((end == null) != (durationS == null), "Give exactly one of end and duration_s");
+        Checks.checkInput(
+                start == null || end == null || end.isAfter(start), "end=" + end + " must be after start=" + start);
+        Checks.checkRange("duration_s", durationS, 1, (double) MAX_DURATION_S);
+        Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
+        Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RESTORE_WINDOW_S);
+        Checks.checkRange("priority", priority, 0, 100);
+    }
+
+    /** Returns a request that starts now, with default options. */
+    public static EventRequest createRequest(String eventId, Scope scope, double targetMw, Instant end) {
+        return new EventRequest(eventId, null, scope, targetMw, null, end, null, null, null, null, null);
+    }
+}

@@ -1,0 +1,30 @@
+package io.gridshed.client.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event with its live state in each region.
+ *
+ * @param measuredMw the sum over the regions that have a measurement; absent if none has
+ * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
+ * @param shortfallMw how far the target exceeds what the regions can deliver within the limit on commanded load
+ * @param commandLimitPercent that limit, as a percentage of the target
+ * @param alarms those that any region has
+ * @param pendingRegions regions that have not confirmed the newest revision
+ * @param unreachableRegions regions that did not answer, whose figures are missing from the sums
+ * @param ageMs of the oldest region's figures; 0 unless the request has {@code max_age_ms}
+ */
+public record EventStatus(
+        EventSummary event,
+        @Nullable Double measuredMw,
+        @Nullable Double estimatedMw,
+        double shortfallMw,
+        int commandLimitPercent,
+        List<EventAlarm> alarms,
+        long assignedCount,
+        long confirmedCount,
+        List<String> pendingRegions,
+        List<String> unreachableRegions,
+        long ageMs,
+        List<RegionEventStatus> regions) {}

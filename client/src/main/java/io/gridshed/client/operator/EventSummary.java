@@ -1,0 +1,63 @@
+package io.gridshed.client.operator;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators have asked of an event.
+ *
+ * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. While a region lacks this
+ *     revision, it is no earlier than the hard end that the region follows. An offline device stops at its expiry.
+ * @param sharesMw each region's part of the target
+ * @param leftOutRegions regions of the scope without a share: cut off at creation, or had cancelled the replaced event
+ * @param locallyCancelledRegions regions that have reported a cancel at their own API to the center
+ */
+public record EventSummary(
+        String eventId,
+        @Nullable String name,
+        EventState state,
+        long revision,
+        Scope scope,
+        double targetMw,
+        Instant start,
+        Instant end,
+        Instant hardEnd,
+        long restoreWindowS,
+        int priority,
+        Map<String, Double> sharesMw,
+        List<String> leftOutRegions,
+        List<String> locallyCancelledRegions) {
+
+    /** Describes one region's own part of an event. */
+    public EventSummary(
+            String eventId,
+            @Nullable String name,
+            EventState state,
+            long revision,
+            Scope scope,
+            double targetMw,
+            Instant start,
+            Instant end,
+            Instant hardEnd,
+            long restoreWindowS,
+            int priority,
+            Map<String, Double> sharesMw) {
+        this(
+                eventId,
+                name,
+                state,
+                revision,
+                scope,
+                targetMw,
+                start,
+                end,
+                hardEnd,
+                restoreWindowS,
+                priority,
+                sharesMw,
+                List.of(),
+                List.of());
+    }
+}

@@ -1,0 +1,54 @@
+package io.gridshed.client.operator;
+
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exemption or operator opt-out.
+ *
+ * @param deviceIds at most 100 of the devices; absent in a device's status
+ * @param site {@code center}, or the region at whose API it was added; absent in a device's status
+ * @param pendingRegions the regions in which it is not in effect yet; absent if there are none
+ */
+public record Exemption(
+        String exemptionId,
+        ExemptionKind kind,
+        @Nullable String reason,
+        @Nullable Instant until,
+        @Nullable String eventId,
+        @Nullable Integer deviceCount,
+        @Nullable List<String> deviceIds,
+        @Nullable Integer homeCount,
+        @Nullable List<String> homeIds,
+        @Nullable String principal,
+        @Nullable String site,
+        @Nullable Instant createdAt,
+        @Nullable List<String> pendingRegions) {
+
+    /** Removes the reasons unless {@code role} may read them. */
+    public static List<Exemption> redactAll(List<Exemption> exemptions, Role role) {
+        return role.hasPermission(Permission.READ_EXEMPTION_REASONS)
+                ? exemptions
+                : exemptions.stream().map(Exemption::withoutReason).toList();
+    }
+
+    private Exemption withoutReason() {
+        return new Exemption(
+                exemptionId,
+                kind,
+                /* reason= */ null,
+                until,
+                eventId,
+                deviceCount,
+                deviceIds,
+                homeCount,
+                homeIds,
+                principal,
+                site,
+                createdAt,
+                pendingRegions);
+    }
+}

@@ -1,0 +1,42 @@
+package io.gridshed.client.operator;
+
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
+import java.util.List;
+
+/** The columns of a medical list, under the names that utilities give them. */
+public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Column until) {
+    public static final List<String> REQUIRED_COLUMNS = List.of("home_id or device_id");
+
+    private static final List<String> REASON_NAMES =
+            List.of("reason", "condition", "equipment", "medical_condition", "medical_equipment");
+    private static final List<String> END_NAMES = List.of(
+            "until",
+            "end",
+            "end_date",
+            "expires",
+            "expires_at",
+            "expires_on",
+            "expiry",
+            "expiry_date",
+            "expiration",
+            "expiration_date",
+            "valid_until",
+            "valid_to");
+
+    public static ExemptionColumns findColumns(CsvReader reader) {
+        return new ExemptionColumns(
+                reader.getColumn("device_id"),
+                reader.getColumn("home_id"),
+                findColumn(reader, REASON_NAMES),
+                findColumn(reader, END_NAMES));
+    }
+
+    private static Column findColumn(CsvReader reader, List<String> names) {
+        return names.stream()
+                .map(reader::getColumn)
+                .filter(Column::isPresent)
+                .findFirst()
+                .orElseGet(() -> reader.getColumn(names.getFirst()));
+    }
+}

@@ -1,0 +1,56 @@
+package io.gridshed.client.operator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to keep devices from being curtailed, at the center or at one region.
+ *
+ * @param kind {@link ExemptionKind#EXEMPTION} if absent
+ * @param homeIds homes whose devices are all covered
+ * @param until no end if absent
+ * @param eventId restricts an opt-out to one event
+ */
+public record ExemptionRequest(
+        @Nullable ExemptionKind kind,
+        @Nullable List<String> deviceIds,
+        @Nullable List<String> homeIds,
+        @Nullable String reason,
+        @Nullable Instant until,
+        @Nullable String eventId) {
+    public ExemptionRequest {
+        kind = requireNonNullElse(kind, ExemptionKind.EXEMPTION);
+        deviceIds = Checks.normalizeIds("device_ids", deviceIds);
+        homeIds = Checks.normalizeNames("home_ids", homeIds);
+        Checks.checkRange(
+                "The number of device_ids and home_ids", deviceIds.size() + homeIds.size(), 1, Checks.MAX_ID_COUNT);
+        Checks.checkText("reason", reason);
+        Checks.checkTime("until", until);
+        Checks.checkName("event_id", eventId);
+        Checks.checkInput(eventId == null || kind == ExemptionKind.OPT_OUT, "event_id requires kind=opt_out");
+    }
+
+    /** Returns a standing exemption of at most {@link Checks#MAX_ID_COUNT} devices. */
+    public static ExemptionRequest ofDevices(ExemptionKind kind, List<String> deviceIds, String reason) {
+        return new ExemptionRequest(kind, deviceIds, null, reason, null, null);
+    }
+
+    @Override
+    public ExemptionKind kind() {
+        return requireNonNull(kind);
+    }
+
+    @Override
+    public List<String> deviceIds() {
+        return requireNonNull(deviceIds);
+    }
+
+    @Override
+    public List<String> homeIds() {
+        return requireNonNull(homeIds);
+    }
+}

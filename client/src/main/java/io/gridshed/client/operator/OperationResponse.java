@@ -1,0 +1,56 @@
+package io.gridshed.client.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.client.http.Problem;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.http.StatusCodeProvider;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a change. A replay under the same idempotency key gives the same decision with the current delivery
+ * state.
+ *
+ * @param requestId the idempotency key
+ * @param detail why the request was refused or its outcome is unknown, or a warning
+ * @param event the event as this request left it
+ * @param refusedRegions regions that were cut off, and therefore take no part in the event
+ */
+public record OperationResponse(
+        Outcome outcome,
+        String requestId,
+        @Nullable String detail,
+        @Nullable EventSummary event,
+        @Nullable String exemptionId,
+        List<String> effectiveRegions,
+        List<String> pendingRegions,
+        List<String> refusedRegions)
+        implements StatusCodeProvider {
+
+    /** Returns a response for a request that took no known effect. */
+    public static OperationResponse createFailure(
+            Outcome outcome, String requestId, String detail, List<String> refusedRegions) {
+        return new OperationResponse(outcome, requestId, detail, null, null, List.of(), List.of(), refusedRegions);
+    }
+
+    /** Returns the outcome that {@code problem} reports, or nothing if it rejects the request as invalid. */
+    public static Optional<OperationResponse> fromProblem(String requestId, Problem problem) {
+        // After a 5xx status the request may have been committed, by this attempt or by an earlier one.
+        if (problem.status() < 500 && problem.outcome() == null && !problem.hasType(ProblemType.REFUSED)) {
+            return Optional.empty();
+        }
+        return Optional.of(createFailure(
+                problem.status() < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
+                requestId,
+                problem.detail(),
+                requireNonNullElse(problem.refusedRegions(), List.of())));
+    }
+
+    /** Servers report the other two outcomes as problems. */
+    @Override
+    public int getStatusCode() {
+        return outcome == Outcome.ACKNOWLEDGED ? 200 : 202;
+    }
+}

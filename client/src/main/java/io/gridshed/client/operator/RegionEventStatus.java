@@ -1,0 +1,48 @@
+package io.gridshed.client.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One region's live state of an event.
+ *
+ * @param isCancelledLocally whether an operator cancelled it at the region's own API
+ * @param measuredMw the shed against the control group; absent while it is unknown
+ * @param marginMw the half-width of the 95% confidence interval of {@code measuredMw}
+ * @param capacityMw the most that the region could deliver now
+ * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
+ * @param settlingMw the expected further change of {@code measuredMw} from commands that were already sent
+ * @param shortfallMw the part of the share that the capacity, or the limit on commanded load, does not cover
+ * @param commandedMw the shed that the assigned devices should deliver, whatever they report
+ * @param commandLimitMw the limit on {@code commandedMw}
+ * @param selectedCount devices that any round has added
+ * @param assignedCount devices whose desired state is a curtailment of this event now
+ * @param assignedHomeCount the homes of the assigned devices
+ * @param confirmedCount assigned devices that have confirmed that state
+ * @param curtailedCount selected devices that last reported a curtailment in force
+ * @param optedOutCount selected devices that have since opted out
+ * @param unconfirmedReleaseCount released devices that have yet to confirm the release
+ */
+public record RegionEventStatus(
+        String region,
+        EventState state,
+        boolean isCancelledLocally,
+        long revision,
+        double shareMw,
+        @Nullable Double measuredMw,
+        @Nullable Double marginMw,
+        @Nullable Double capacityMw,
+        @Nullable Double estimatedMw,
+        @Nullable Double settlingMw,
+        double shortfallMw,
+        @Nullable Double commandedMw,
+        @Nullable Double commandLimitMw,
+        List<EventAlarm> alarms,
+        long selectedCount,
+        long assignedCount,
+        long assignedHomeCount,
+        long confirmedCount,
+        long curtailedCount,
+        long optedOutCount,
+        long unconfirmedReleaseCount,
+        List<RoundStatus> rounds) {}

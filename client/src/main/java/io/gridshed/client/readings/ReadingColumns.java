@@ -1,0 +1,128 @@
+package io.gridshed.client.readings;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.protocol.message.Limits;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells of the current row of a readings file. The getters check what holds for every such file; a caller reports
+ * a value that breaks its own rules through the column.
+ */
+public final class ReadingColumns {
+    /** The required columns, apart from one of {@code energy_wh} and {@code energy_kwh}. */
+    public static final List<String> NAMES = List.of("device_id", "interval_start", "interval_seconds");
+
+    private static final int MAX_INTERVAL_SECONDS = 86_400;
+
+    private final CsvReader reader;
+    private final CsvReader.Column deviceId;
+    private final CsvReader.Column start;
+    private final CsvReader.Column length;
+    private final CsvReader.Column energy;
+    private final boolean isInKilowattHours;
+    private final @Nullable ZoneId timeZone;
+    private final @Nullable DateFormat dateFormat;
+    private final ClockChangeResolver clockChanges;
+    private long resolvedLineNumber;
+    private long resolvedStartMillis;
+
+    /**
+     * @param reader opened with {@link #NAMES} as its required columns, and before its first row
+     * @param timeZone the zone of times without a UTC offset; null requires an offset
+     * @param dateFormat null refuses a date whose order of day and month is ambiguous
+     */
+    public ReadingColumns(CsvReader reader, @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat) {
+        this.reader = reader;
+        this.timeZone = timeZone;
+        this.dateFormat = dateFormat;
+        deviceId = reader.getColumn("device_id");
+        start = reader.getColumn("interval_start");
+        length = reader.getColumn("interval_seconds");
+        isInKilowattHours = !reader.getColumn("energy_wh").isPresent();
+        energy = reader.getColumn(isInKilowattHours ? "energy_kwh" : "energy_wh");
+        if (!energy.isPresent()) {
+            throw reader.createError("the header lacks the required column energy_wh or energy_kwh");
+        }
+        clockChanges = new ClockChangeResolver(requireNonNullElse(timeZone, ZoneOffset.UTC));
+    }
+
+    public CsvReader.Column getDeviceIdColumn() {
+        return deviceId;
+    }
+
+    public CsvReader.Column getStartColumn() {
+        return start;
+    }
+
+    public CsvReader.Column getLengthColumn() {
+        return length;
+    }
+
+    public CsvReader.Column getEnergyColumn() {
+        return energy;
+    }
+
+    public String getDeviceId() {
+        return deviceId.getText();
+    }
+
+    public long getStartMillis() {
+        if (resolvedLineNumber != reader.getLineNumber()) {
+            resolvedStartMillis = resolveStart().toEpochMilli();
+            resolvedLineNumber = reader.getLineNumber();
+        }
+        return resolvedStartMillis;
+    }
+
+    public int getIntervalSeconds() {
+        long seconds = length.getLong();
+        if (seconds < 1 || seconds > MAX_INTERVAL_SECONDS) {
+            throw length.createError("is outside [1, " + MAX_INTERVAL_SECONDS + "]");
+        }
+        return (int) seconds;
+    }
+
+    /** Returns whether the energy is empty, which marks a missing reading. */
+    public boolean isMissing() {
+        if (energy.isEmpty() && !start.isEmpty() && !length.isEmpty()) {
+            // The rows around a clock change are located by their predecessors, with or without a value.
+            var _ = getStartMillis();
+        }
+        return energy.isEmpty();
+    }
+
+    /** Returns the energy, rounded half to even to whole Wh. */
+    public int getWattHours() {
+        // Rounding to mWh first keeps the binary error of the product from deciding a tie.
+        double wattHours =
+                Math.rint(isInKilowattHours ? Math.rint(energy.getDouble() * 1e6) / 1000 : energy.getUngroupedDouble());
+        if (wattHours != (int) wattHours) {
+            throw energy.createError("is out of range");
+        }
+        return (int) wattHours;
+    }
+
+    private Instant resolveStart() {
+        List<Instant> occurrences = start.getOccurrences(timeZone, dateFormat);
+        Instant first = occurrences.getFirst();
+        if (first.isBefore(Instant.EPOCH) || first.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
+            throw start.createError("is out of range");
+        }
+        if (first.get(ChronoField.NANO_OF_SECOND) != 0) {
+            throw start.createError("is not a whole second");
+        }
+        return clockChanges
+                .resolveStart(getDeviceId(), occurrences, getIntervalSeconds())
+                .orElseThrow(() -> start.createError("occurs twice in time zone " + timeZone
+                        + " because of a daylight-saving change, and does not continue the device's previous row;"
+                        + " add a UTC offset"));
+    }
+}

@@ -1,0 +1,34 @@
+package io.gridshed.client.readings;
+
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.UploadReport;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of an import or a correction.
+ *
+ * @param outcome present in the last report only
+ * @param readingCount the rows of the file that have a value
+ * @param storedCount how many of them the regions have processed durably; 0 in a dry run
+ * @param countedCount the rows whose values count from now on
+ * @param repeatedCount the rows that equal the stored readings
+ * @param conflictCount the rows that do not count, because their interval already has another value
+ * @param impossibleCount the rows that do not count, because they are outside their device's meter range
+ * @param problems the line and cause of up to 20 conflicting or impossible rows
+ */
+public record ReadingFileReport(
+        @Nullable Outcome outcome,
+        @Nullable String detail,
+        long readingCount,
+        long storedCount,
+        long countedCount,
+        long repeatedCount,
+        long conflictCount,
+        long impossibleCount,
+        List<String> problems,
+        Map<String, Long> readingCountByRegion)
+        implements UploadReport {
+    public static final int MAX_PROBLEM_COUNT = 20;
+}

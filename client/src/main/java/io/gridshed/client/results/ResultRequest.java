@@ -1,0 +1,33 @@
+package io.gridshed.client.results;
+
+import static io.gridshed.client.operator.Checks.checkInput;
+
+import com.google.common.base.CharMatcher;
+import io.gridshed.core.verification.BaselineMethod;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a result version that includes all present data.
+ *
+ * @param method the request is refused unless this is the settlement's method
+ * @param reason recorded in the manifest, after the caller's name
+ */
+public record ResultRequest(
+        @Nullable String method, @Nullable String reason) {
+    public static final ResultRequest DEFAULT = new ResultRequest(null, null);
+
+    /** The longest time that a region may take to compute and commit a version. */
+    public static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final int MAX_REASON_LENGTH = 500;
+
+    public ResultRequest {
+        method = method == null ? null : BaselineMethod.parseName(method).toString();
+        checkInput(
+                reason == null
+                        || (reason.length() <= MAX_REASON_LENGTH
+                                && CharMatcher.javaIsoControl().matchesNoneOf(reason)),
+                "reason must be one line of at most " + MAX_REASON_LENGTH + " characters");
+    }
+}

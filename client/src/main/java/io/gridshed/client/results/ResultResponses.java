@@ -1,0 +1,35 @@
+package io.gridshed.client.results;
+
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.RegionalView;
+import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.RowChange;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.ResultRow;
+import java.util.List;
+
+/** The JSON responses of the result routes. Versions are oldest first, and rows are in order of device index. */
+public final class ResultResponses {
+    public record Versions(List<ResultVersion> versions) {}
+
+    public record RegionalVersions(List<PublishedManifest<RegionalManifest>> versions) {}
+
+    /** @param totals the sum over {@code regions}; it lacks {@code missingRegions} */
+    public record View(
+            String eventId,
+            String method,
+            ResultTotals totals,
+            List<String> missingRegions,
+            List<RegionalView> regions) {}
+
+    public record Rows(List<ResultRow> rows) {}
+
+    /** @param readings the inputs of each row */
+    public record Evidence(List<ResultRow> rows, List<DeviceReadings> readings) {}
+
+    public record Changes(List<RowChange> changes) {}
+
+    private ResultResponses() {}
+}

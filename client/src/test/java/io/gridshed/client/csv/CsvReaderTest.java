@@ -1,0 +1,135 @@
+package io.gridshed.client.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import io.gridshed.client.format.InvalidInputException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvReaderTest {
+    private static final List<String> COLUMNS = List.of("device_id", "rated_kw");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "device_id,rated_kw\na,1.5\nb,2\n",
+                "device_id,rated_kw\r\na,1.5\r\nb,2",
+                "device_id,rated_kw\ra,1.5\rb,2\r",
+                "\uFEFFdevice_id,rated_kw\na,1.5\nb,2\n",
+                "Device ID;Rated (kW)\na;1,5\nb;2\n",
+                "DEVICE_ID\tRATED_KW\na\t1.5\nb\t2.0\n",
+                "rated_kw|note|deviceId\n1.5|x|a\n2||b\n",
+                "Enrolled \"devices, July\n\n\"device_id\",\"rated_kw\"\n\"a\",\"1.5\"\n,\n\n b , 2 ,,\n",
+                "device_id,rated_kw\na,15e-1\ndevice_id,rated_kw\nb,2\n"
+            })
+    void readsEverySpellingAlike(String text) throws IOException {
+        assertThat(readRows(text)).containsExactly("a=1.5", "b=2.0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "title\\n\\ndevice_id,rated_kw\\na,1\\n\\nb,x # f.csv, line 6: rated_kw='x' is not a number",
+                "device_id,rated_kw\\n\"a\\nb\",1\\n,2 # f.csv, line 4: device_id is empty",
+                "device_id,rated_kw\\na,1,5 # f.csv, line 2: the row has more values than the 2 columns",
+                "device_id,rated_kw\\na,\"1,500\" # f.csv, line 2: rated_kw='1,500' is ambiguous",
+                "device_id;rated_kw\\na;1,5\\nb;1.500 # f.csv, line 3: rated_kw='1.500' is ambiguous",
+                "device_id,rated_kw\\na,NaN # rated_kw='NaN' is not a number",
+                "device_id,rated_kw\\na,1e999 # rated_kw='1e999' is out of range",
+                "device_id,rated_kw\\n\"a,1\\nb,2 # malformed CSV",
+                "title\\ndevice_id,power\\na,1 # f.csv, line 2: the header lacks the required column rated_kw",
+                "device_id,rated_kw,Rated kW\\na,1,2 # the header has the column rated_kw twice",
+                "`` # f.csv: no header with the columns device_id, rated_kw"
+            })
+    void namesTheLineAndCauseOfADefect(String text, String expectedMessage) {
+        assertThatThrownBy(() -> readRows(text.replace("\\n", "\n")))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void refusesAValueThatIsNotUtf8() {
+        byte[] latin1 = "device_id,rated_kw\nZ\u00fcrich,1\n".getBytes(StandardCharsets.ISO_8859_1);
+
+        assertThatThrownBy(() -> readRows(latin1)).hasMessageContaining("line 2: device_id is not valid UTF-8");
+    }
+
+    @Test
+    void refusesAnUnboundedLine() {
+        assertThatThrownBy(() -> readRows("x".repeat(3 << 20))).hasMessageContaining("a line is longer than");
+    }
+
+    @Test
+    void readsBackTextThatTheWriterGuardedAgainstFormulas() throws IOException {
+        List<String> values = List.of("=SUM(A1)", "'=quoted", "'plain", "-dash", "a,\"b\"");
+        var output = new ByteArrayOutputStream();
+        try (var writer = new CsvWriter(output, COLUMNS)) {
+            for (String value : values) {
+                writer.addText(value).addNumber(-1L).endRow();
+            }
+        }
+
+        assertThat(output.toString(UTF_8)).startsWith("device_id,rated_kw\n'=SUM(A1),-1\n");
+        assertThat(readRows(output.toByteArray())).isEqualTo(Lists.transform(values, value -> value + "=-1.0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2026-07-01T22:00:00Z",
+                "2026-07-01T22:00:00.000Z",
+                "2026-07-01 17:00-05:00",
+                "2026-07-01 17:00:00 -0500",
+                "2026-07-01 22:00:00 UTC",
+                "2026-07-01 17:00",
+                "2026/7/1 5:00 PM",
+                "1.7.2026 17:00",
+                "01-Jul-2026 17:00:00"
+            })
+    void parsesUnambiguousTimes(String text) {
+        assertThat(Timestamps.parseTimestamp(text, ZoneId.of("America/Chicago")))
+                .isEqualTo("2026-07-01T22:00:00Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "01/02/2026 17:00, ambiguous order of day and month",
+        "2026-11-01 01:30, occurs twice",
+        "2026-03-08 02:30, does not exist",
+        "2026-02-30 12:00, is not a date and time"
+    })
+    void refusesAmbiguousTimes(String text, String expectedMessage) {
+        assertThatThrownBy(() -> Timestamps.parseTimestamp(text, ZoneId.of("America/Chicago")))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static List<String> readRows(String text) throws IOException {
+        return readRows(text.getBytes(UTF_8));
+    }
+
+    private static List<String> readRows(byte[] bytes) throws IOException {
+        List<String> rows = new ArrayList<>();
+        try (CsvReader reader = CsvReader.openReader(new ByteArrayInputStream(bytes), "f.csv", COLUMNS)) {
+            CsvReader.Column deviceId = reader.getColumn("device_id");
+            CsvReader.Column ratedKw = reader.getColumn("rated_kw");
+            while (reader.nextRow()) {
+                rows.add(deviceId.getText() + "=" + ratedKw.getDouble());
+            }
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,143 @@
+package io.gridshed.gateway;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.operator.BootstrapNodes;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.gateway.digest.DigestPublisher;
+import io.gridshed.gateway.digest.DigestService;
+import io.gridshed.gateway.mqtt.MqttTransport;
+import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.gateway.shard.GatewayDependencies;
+import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.udp.LocalAddresses;
+import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.gateway.udp.UdpTransport;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.server.node.NodeContext;
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A cell node's gateway: its core, its device-facing ports and its digests. */
+public final class Gateway implements AutoCloseable {
+    private final DigestPublisher digestPublisher;
+    private final DigestService digestService;
+    private final MqttTransport mqttTransport;
+    private final UdpTransport udpTransport;
+
+    private Gateway(
+            DigestPublisher digestPublisher,
+            DigestService digestService,
+            MqttTransport mqttTransport,
+            UdpTransport udpTransport) {
+        this.digestPublisher = digestPublisher;
+        this.digestService = digestService;
+        this.mqttTransport = mqttTransport;
+        this.udpTransport = udpTransport;
+    }
+
+    /** Binds the ports and starts serving. Devices are told "unavailable" until {@code control} completes barriers. */
+    public static Gateway startGateway(
+            NodeContext context, ControlReplica control, DeviceObservations observations, ReadingSink readingSink)
+            throws IOException {
+        return startGateway(context, control, observations, readingSink, SocketProvider.getDefault());
+    }
+
+    static Gateway startGateway(
+            NodeContext context,
+            ControlReplica control,
+            DeviceObservations observations,
+            ReadingSink readingSink,
+            SocketProvider provider)
+            throws IOException {
+        NodeConfig node = context.node();
+        ClusterConfig config = context.config();
+        ClusterSecrets secrets = context.secrets();
+        byte[] deviceSecret = secrets.readDeviceSecret();
+        Map<String, NodeList> nodeLists = config.getRegionNames().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        region -> region, region -> BootstrapNodes.createNodeList(config, region)));
+        List<Channel> peers = context.getPeers().stream()
+                .map(peer -> context.channels().getChannel(peer.id()))
+                .toList();
+        var publisher = new DigestPublisher(node.site(), node.id(), peers, context.createTaskRunner());
+        GatewayCore core = GatewayCore.createCore(
+                config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
+                Runtime.getRuntime().availableProcessors(),
+                new GatewayDependencies(
+                        control,
+                        observations,
+                        readingSink,
+                        context.timeSource(),
+                        node.site(),
+                        nodeLists,
+                        publisher::publishDigest));
+        MqttTransport mqttTransport = MqttTransport.startTransport(
+                core,
+                deviceSecret,
+                node.getBindAddress(NodePort.MQTT),
+                secrets.getNodeCertificateFile(node.id()),
+                secrets.getNodeKeyFile(node.id()),
+                provider);
+        UdpTransport udpTransport;
+        try {
+            udpTransport = UdpTransport.startTransport(
+                    core,
+                    deviceSecret,
+                    LocalAddresses.listAddresses(node.bindHost(), node.publicHost()),
+                    node.getPort(NodePort.DEVICE_UDP),
+                    node.getPort(NodePort.BACKLOG_UDP),
+                    provider);
+        } catch (IOException e) {
+            mqttTransport.close();
+            throw e;
+        }
+        publisher.startPublishing(observations);
+        var gateway = new Gateway(
+                publisher,
+                new DigestService(node.site(), core.getRegistry(), observations, core::recordPeerDigest),
+                mqttTransport,
+                udpTransport);
+        gateway.registerMetrics(context.metrics(), core.getCounters());
+        return gateway;
+    }
+
+    /** Returns the gRPC services that the node's RPC server must offer. */
+    public List<BindableService> getServices() {
+        return List.of(digestService);
+    }
+
+    @Override
+    public void close() {
+        // The UDP threads drive the core, which writes to the other two.
+        udpTransport.close();
+        mqttTransport.close();
+        digestPublisher.close();
+    }
+
+    private void registerMetrics(MeterRegistry metrics, GatewayCounters counters) {
+        for (GatewayCounter counter : GatewayCounter.values()) {
+            FunctionCounter.builder(counter.getMetricName(), counters, source -> source.getCount(counter))
+                    .register(metrics);
+        }
+        FunctionCounter.builder("gridshed.gateway.digests.dropped", digestPublisher, DigestPublisher::getDroppedCount)
+                .register(metrics);
+        Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
+                .register(metrics);
+        Gauge.builder("gridshed.gateway.mqtt.connections", mqttTransport::getConnectionCount)
+                .register(metrics);
+    }
+}

@@ -1,0 +1,120 @@
+package io.gridshed.gateway.coap;
+
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.session.DatagramHeader;
+import io.gridshed.protocol.session.DatagramHeader.Kind;
+import io.gridshed.protocol.session.DeviceKeySource;
+import io.gridshed.protocol.session.ProcessSecret;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Connects a {@link GatewayCore} to datagram sockets, one per shard on the device port and one per backlog worker on
+ * the backlog port.
+ *
+ * <p>The kernel picks a socket by the sender's address, which says nothing about the device. So any socket may receive
+ * any datagram, and its thread queues it, unverified, for the worker that owns the device named in its header.
+ */
+public final class CoapBinding {
+    private final GatewayCore core;
+    private final DeviceRegistry registry;
+    private final List<CoapShard> shards = new ArrayList<>();
+    private final List<CoapBacklogWorker> backlogWorkers = new ArrayList<>();
+
+    /**
+     * @param random a {@link java.security.SecureRandom}, except in a simulation
+     * @param shardOutputs returns the socket of a shard, by its index
+     * @param backlogOutputs returns the socket of a backlog worker, by its index
+     */
+    public CoapBinding(
+            GatewayCore core,
+            byte[] deviceSecret,
+            RandomGenerator random,
+            IntFunction<DatagramOutput> shardOutputs,
+            IntFunction<DatagramOutput> backlogOutputs) {
+        this.core = core;
+        registry = core.getRegistry();
+        var secret = new ProcessSecret(random);
+        for (GatewayShard shard : core.getShards()) {
+            shards.add(new CoapShard(
+                    core, shard, secret, createKeySource(registry, deviceSecret), shardOutputs.apply(shards.size())));
+        }
+        for (var worker : core.getBacklogWorkers()) {
+            backlogWorkers.add(new CoapBacklogWorker(
+                    core,
+                    worker,
+                    secret,
+                    createKeySource(registry, deviceSecret),
+                    backlogOutputs.apply(backlogWorkers.size())));
+        }
+    }
+
+    /** Returns a new input for one socket of the device port. */
+    public DatagramInput createDeviceInput() {
+        var header = new DatagramHeader();
+        return (datagram, sender) -> routeDeviceDatagram(header, datagram, sender);
+    }
+
+    /** Returns a new input for one socket of the backlog port. */
+    public DatagramInput createBacklogInput() {
+        var header = new DatagramHeader();
+        return (datagram, sender) -> routeBacklogDatagram(header, datagram, sender);
+    }
+
+    /** Returns the approximate number of OSCORE sessions. */
+    public int getSessionCount() {
+        return shards.stream().mapToInt(CoapShard::getSessionCount).sum();
+    }
+
+    private void routeDeviceDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
+        Kind kind = header.parseDatagram(datagram, 0, datagram.length);
+        int deviceIndex = switch (kind) {
+            case HELLO -> registry.findDeviceIndex(header.getDeviceId());
+            case REQUEST, RESPONSE ->
+                header.getDeviceIndex() < registry.getDeviceCount() ? header.getDeviceIndex() : DeviceIdTable.NOT_FOUND;
+            case INVALID -> DeviceIdTable.NOT_FOUND;
+        };
+        boolean isUnknown = deviceIndex == DeviceIdTable.NOT_FOUND;
+        if (kind == Kind.INVALID || (isUnknown && kind == Kind.RESPONSE)) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            if (!header.needsReset()) {
+                return;
+            }
+        }
+        int shardIndex = isUnknown ? 0 : core.getLayout().getShardIndex(deviceIndex);
+        CoapShard coapShard = shards.get(shardIndex);
+        GatewayShard shard = core.getShards().get(shardIndex);
+        (kind == Kind.RESPONSE
+                        ? shard.getConfirmationQueue()
+                        : shard.selectRequestQueue(deviceIndex, header.isUrgentHandshake()))
+                .submitTask(() -> coapShard.handleDatagram(deviceIndex, datagram, sender));
+    }
+
+    private void routeBacklogDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
+        if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST && !header.needsReset()) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            return;
+        }
+        int workerIndex = header.needsReset() ? 0 : core.getBacklogLayout().getShardIndex(header.getDeviceIndex());
+        CoapBacklogWorker worker = backlogWorkers.get(workerIndex);
+        core.getBacklogWorkers()
+                .get(workerIndex)
+                .getRequestQueue()
+                .submitTask(() -> worker.handleDatagram(datagram, sender));
+    }
+
+    private static DeviceKeySource createKeySource(DeviceRegistry registry, byte[] deviceSecret) {
+        var deriver = new DeviceKeyDeriver(deviceSecret);
+        return deviceIndex -> deviceIndex < registry.getDeviceCount()
+                ? deriver.deriveKey(registry.getDeviceId(deviceIndex), registry.getKeyGeneration(deviceIndex))
+                : null;
+    }
+}

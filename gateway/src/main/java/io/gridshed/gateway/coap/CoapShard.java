@@ -1,0 +1,174 @@
+package io.gridshed.gateway.coap;
+
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.gateway.shard.BarrierWait;
+import io.gridshed.gateway.shard.DeviceLink;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.session.DatagramHeader;
+import io.gridshed.protocol.session.DeviceKeySource;
+import io.gridshed.protocol.session.FromDevice;
+import io.gridshed.protocol.session.NodeEndpoint;
+import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.protocol.session.SessionTable;
+import io.gridshed.protocol.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.net.InetSocketAddress;
+
+/** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
+final class CoapShard implements DeviceLink {
+    private final GatewayCore core;
+    private final GatewayShard shard;
+    private final DatagramOutput output;
+    private final SessionTable sessions = new SessionTable();
+    private final AddressTable addresses = new AddressTable();
+    private final NodeEndpoint endpoint;
+    private final DatagramHeader header = new DatagramHeader();
+    private final ByteWriter writer = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+
+    /** By slot: the key generation at its last use. Most devices keep generation 0 and have no entry. */
+    private final Int2IntOpenHashMap keyGenerations = new Int2IntOpenHashMap();
+
+    CoapShard(GatewayCore core, GatewayShard shard, ProcessSecret secret, DeviceKeySource keys, DatagramOutput output) {
+        this.core = core;
+        this.shard = shard;
+        this.output = output;
+        endpoint = new NodeEndpoint(secret, sessions, keys);
+    }
+
+    /** @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND} */
+    void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+        handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ false);
+    }
+
+    private void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender, boolean isAfterBarrier) {
+        DatagramHeader.Kind kind = header.parseDatagram(datagram, 0, datagram.length);
+        if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+            handleUnknownSender(datagram, sender);
+            return;
+        }
+        int slot = getCheckedSlot(deviceIndex);
+        if (kind == DatagramHeader.Kind.HELLO) {
+            core.getCounters().incrementCount(GatewayCounter.HANDSHAKES);
+            endpoint.writeChallenge(header, deviceIndex, slot, writer);
+            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+            return;
+        }
+        int previousNonce = header.isUrgentHandshake() && sessions.hasSession(slot) ? sessions.getServerNonce(slot) : 0;
+        FromDevice message = endpoint.verifyDatagram(header, slot);
+        if (previousNonce != 0 && sessions.getServerNonce(slot) != previousNonce) {
+            core.recordReplacedSession(deviceIndex);
+        }
+        switch (message) {
+            case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
+            case FromDevice.PushResponse response ->
+                shard.handleConfirmation(deviceIndex, keyGenerations.get(slot), response.confirmation());
+            case FromDevice.Upload upload ->
+                shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
+                    if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                        sendWritten(sender, writeDeadlineNanos);
+                    }
+                });
+            case FromDevice.Rejection.NO_SESSION -> {
+                // The refusal of a new session tells the device that its key is wrong.
+                if (isAfterBarrier || core.hasCaughtUp() || !header.isUrgentHandshake()) {
+                    sendRejection(sender);
+                } else {
+                    repeatAfterBarrier(deviceIndex, datagram, sender);
+                }
+            }
+            case FromDevice.Rejection.REPLAY -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_REPLAYED);
+            case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
+                core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+        }
+    }
+
+    @Override
+    public void sendPush(int deviceIndex, Command command, long writeDeadlineNanos) {
+        int slot = getCheckedSlot(deviceIndex);
+        if (endpoint.writePush(deviceIndex, slot, command, writer) != NodeEndpoint.NO_SESSION) {
+            sendWritten(addresses.getAddress(slot), writeDeadlineNanos);
+        }
+    }
+
+    /** Any thread may call this; the value may be out of date. */
+    int getSessionCount() {
+        return sessions.getSessionCount();
+    }
+
+    /** The device of a hello may be in a log entry that this node has yet to apply. */
+    private void handleUnknownSender(byte[] datagram, InetSocketAddress sender) {
+        if (header.needsReset()) {
+            NodeEndpoint.writeReset(header, writer);
+            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+        } else if (header.getKind() == DatagramHeader.Kind.HELLO) {
+            shard.getDeferredRequests().addRequest(state -> {
+                header.parseDatagram(datagram, 0, datagram.length);
+                if (state == BarrierWait.State.COMPLETED
+                        && core.getRegistry().findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
+                    sendRejection(sender);
+                } else {
+                    sendUnavailable(datagram, sender);
+                }
+            });
+        } else {
+            sendRejection(sender);
+        }
+    }
+
+    private void repeatAfterBarrier(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+        shard.getDeferredRequests().addRequest(state -> {
+            if (state == BarrierWait.State.COMPLETED) {
+                handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ true);
+            } else {
+                sendUnavailable(datagram, sender);
+            }
+        });
+    }
+
+    private void sendUnavailable(byte[] request, InetSocketAddress sender) {
+        header.parseDatagram(request, 0, request.length);
+        NodeEndpoint.writeUnavailable(header, writer);
+        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+    }
+
+    private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, InetSocketAddress sender) {
+        if (sync.isNewest()) {
+            addresses.setAddress(slot, sender);
+        }
+        shard.handleSync(
+                deviceIndex,
+                keyGenerations.get(slot),
+                sync.request(),
+                sync.isNewest() ? this : null,
+                (reply, writeDeadlineNanos) -> {
+                    if (endpoint.writeSyncReply(sync.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                        sendWritten(sender, writeDeadlineNanos);
+                    }
+                });
+    }
+
+    /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */
+    private int getCheckedSlot(int deviceIndex) {
+        int slot = core.getLayout().getSlot(deviceIndex);
+        int keyGeneration = core.getRegistry().getKeyGeneration(deviceIndex);
+        if (keyGeneration != keyGenerations.get(slot)) {
+            keyGenerations.put(slot, keyGeneration);
+            sessions.closeSession(slot);
+        }
+        return slot;
+    }
+
+    private void sendRejection(InetSocketAddress sender) {
+        core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        NodeEndpoint.writeRejection(header, writer);
+        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+    }
+
+    private void sendWritten(InetSocketAddress destination, long writeDeadlineNanos) {
+        output.sendDatagram(writer.getArray(), writer.getLength(), destination, writeDeadlineNanos);
+    }
+}

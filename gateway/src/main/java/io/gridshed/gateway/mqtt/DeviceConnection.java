@@ -1,0 +1,322 @@
+package io.gridshed.gateway.mqtt;
+
+import com.google.protobuf.CodedOutputStream;
+import io.gridshed.gateway.shard.BacklogWorker;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.Responder;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.mqtt.Downlink;
+import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.protocol.mqtt.Publication;
+import io.gridshed.protocol.mqtt.Uplink;
+import io.gridshed.protocol.wire.MalformedMessageException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttSubAckPayload;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttTopicSubscription;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An authenticated connection. Any thread may call the getters and the {@code schedule} methods. */
+final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(DeviceConnection.class);
+    private static final int RATE_WINDOW_SECONDS = 10;
+
+    /** Leaves room for confirmations, pings and both kinds of upload beside the requests that the core admits. */
+    private static final int PACKETS_PER_REQUEST = 4;
+
+    private static final MqttFixedHeader PUBLISH_HEADER = createHeader(MqttMessageType.PUBLISH);
+
+    /**
+     * @param connectionNumber counts the node's connections in the order of their acceptance
+     * @param maxPacketLength the client's Maximum Packet Size
+     */
+    record Login(int deviceIndex, int keyGeneration, long connectionNumber, boolean isVersion5, long maxPacketLength) {}
+
+    private final GatewayCore core;
+    private final ConnectionTable table;
+    private final Channel channel;
+    private final Login login;
+    private final MqttBinding binding;
+    private final TopicFilters filters = new TopicFilters();
+    private boolean hasSubscribed;
+    private boolean isClosing;
+    private long rateWindowNumber;
+    private int windowPacketCount;
+
+    DeviceConnection(GatewayCore core, ConnectionTable table, Channel channel, Login login, MqttBinding binding) {
+        this.core = core;
+        this.table = table;
+        this.channel = channel;
+        this.login = login;
+        this.binding = binding;
+    }
+
+    int getDeviceIndex() {
+        return login.deviceIndex();
+    }
+
+    long getConnectionNumber() {
+        return login.connectionNumber();
+    }
+
+    /** Publishes at QoS 0, unless the deadline passes first. The core repeats what the device does not confirm. */
+    void schedulePublication(Downlink message, long writeDeadlineNanos) {
+        channel.eventLoop().execute(() -> publishMessage(message, writeDeadlineNanos));
+    }
+
+    void scheduleDisconnect(Disconnect reason) {
+        channel.eventLoop().execute(() -> disconnectDevice(reason));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+        if (isClosing || disconnectIfRevoked()) {
+            return;
+        }
+        if (isAboveRateLimit()) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
+            disconnectDevice(Disconnect.MESSAGE_RATE_TOO_HIGH);
+        } else if (message.decoderResult().isFailure()) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            disconnectDevice(Disconnect.MALFORMED_PACKET);
+        } else {
+            switch (message.fixedHeader().messageType()) {
+                case PUBLISH -> handlePublish((MqttPublishMessage) message);
+                case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message);
+                case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message);
+                case PINGREQ -> writePacket(MqttMessage.PINGRESP);
+                case DISCONNECT -> closeChannel();
+                default -> disconnectDevice(Disconnect.PROTOCOL_ERROR);
+            }
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            disconnectDevice(Disconnect.KEEP_ALIVE_TIMEOUT);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the MQTT connection of deviceIndex={}", login.deviceIndex(), cause);
+        closeChannel();
+    }
+
+    private void handlePublish(MqttPublishMessage publish) {
+        String topic = publish.variableHeader().topicName();
+        MqttQoS qos = publish.fixedHeader().qosLevel();
+        if (!binding.ownsTopic(topic)) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+            disconnectDevice(Disconnect.NOT_AUTHORIZED);
+            return;
+        }
+        if (qos == MqttQoS.EXACTLY_ONCE) {
+            disconnectDevice(Disconnect.QOS_NOT_SUPPORTED);
+            return;
+        }
+        try {
+            submitUplink(binding.decodeUplink(new Publication(topic, ByteBufUtil.getBytes(publish.payload()))));
+        } catch (MalformedMessageException e) {
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            this.<String>createResponder(Downlink.ErrorReport::new)
+                    .sendReply(String.valueOf(e.getMessage()), core.getDefaultWriteDeadlineNanos());
+        }
+        if (qos == MqttQoS.AT_LEAST_ONCE) {
+            writePacket(MqttMessageBuilders.pubAck()
+                    .packetId(publish.variableHeader().packetId())
+                    .build());
+        }
+    }
+
+    private void submitUplink(Uplink message) {
+        int deviceIndex = login.deviceIndex();
+        GatewayShard shard = core.getShard(deviceIndex);
+        switch (message) {
+            case Uplink.Sync sync -> {
+                Responder<SyncReply> responder =
+                        createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
+                // A device reports no round-trip time until its first reply after a boot or after its link came up.
+                shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
+                        .submitTask(() ->
+                                shard.handleSync(deviceIndex, login.keyGeneration(), sync.request(), table, responder));
+            }
+            case Uplink.PushResponse response ->
+                shard.getConfirmationQueue()
+                        .submitTask(() ->
+                                shard.handleConfirmation(deviceIndex, login.keyGeneration(), response.confirmation()));
+            case Uplink.Upload upload -> {
+                Responder<UploadReply> responder = createResponder(Downlink.UploadResponse::new);
+                if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
+                    BacklogWorker worker = core.getBacklogWorker(deviceIndex);
+                    worker.getRequestQueue()
+                            .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
+                } else {
+                    shard.selectRequestQueue(deviceIndex, /* isUrgent= */ false)
+                            .submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
+                }
+            }
+        }
+    }
+
+    /**
+     * Fixes the reply's connection when the request arrives. On a later connection, a rebooted device could take the
+     * reply for the answer to a newer request, and so trust an old state and an old time.
+     */
+    private <T> Responder<T> createResponder(Function<T, Downlink> toDownlink) {
+        DeviceConnection target = hasSubscribed ? this : table.findSubscriber(login.deviceIndex());
+        return (reply, writeDeadlineNanos) -> {
+            if (target != null) {
+                target.schedulePublication(toDownlink.apply(reply), writeDeadlineNanos);
+            }
+        };
+    }
+
+    private void handleSubscribe(MqttSubscribeMessage subscribe) {
+        MqttReasonCodes.SubAck refusal =
+                login.isVersion5() ? MqttReasonCodes.SubAck.NOT_AUTHORIZED : MqttReasonCodes.SubAck.UNSPECIFIED_ERROR;
+        List<MqttReasonCodes.SubAck> results = new ArrayList<>();
+        for (MqttTopicSubscription subscription : subscribe.payload().topicSubscriptions()) {
+            String filter = subscription.topicFilter();
+            results.add(
+                    binding.ownsTopic(filter) && filters.addFilter(filter)
+                            ? MqttReasonCodes.SubAck.GRANTED_QOS_0
+                            : refusal);
+        }
+        if (results.contains(MqttReasonCodes.SubAck.GRANTED_QOS_0)) {
+            if (!hasSubscribed && table.findSubscriber(login.deviceIndex()) != null) {
+                core.recordReplacedSession(login.deviceIndex());
+            }
+            hasSubscribed = true;
+            table.addSubscriber(this);
+        }
+        writePacket(new MqttSubAckMessage(
+                createHeader(MqttMessageType.SUBACK),
+                MqttMessageIdVariableHeader.from(subscribe.variableHeader().messageId()),
+                new MqttSubAckPayload(results.toArray(MqttReasonCodes.SubAck[]::new))));
+    }
+
+    private void handleUnsubscribe(MqttUnsubscribeMessage unsubscribe) {
+        var reply = MqttMessageBuilders.unsubAck()
+                .packetId(unsubscribe.variableHeader().messageId());
+        for (String filter : unsubscribe.payload().topics()) {
+            MqttReasonCodes.UnsubAck result = filters.removeFilter(filter)
+                    ? MqttReasonCodes.UnsubAck.SUCCESS
+                    : MqttReasonCodes.UnsubAck.NO_SUBSCRIPTION_EXISTED;
+            if (login.isVersion5()) {
+                reply.addReasonCode(result.byteValue());
+            }
+        }
+        writePacket(reply.build());
+    }
+
+    private void publishMessage(Downlink message, long writeDeadlineNanos) {
+        if (isClosing || disconnectIfRevoked()) {
+            return;
+        }
+        Publication publication = binding.encodeDownlink(message);
+        if (!filters.matchesTopic(publication.topic())) {
+            return;
+        }
+        if (core.getTimeSource().getMonotonicNanos() - writeDeadlineNanos >= 0) {
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            return;
+        }
+        int packetLength = computePacketLength(publication);
+        if (packetLength > login.maxPacketLength()) {
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            if (!(message instanceof Downlink.ErrorReport)) {
+                publishMessage(
+                        new Downlink.ErrorReport("packet length=" + packetLength + " exceeds your Maximum Packet Size"),
+                        writeDeadlineNanos);
+            }
+            return;
+        }
+        writePacket(new MqttPublishMessage(
+                PUBLISH_HEADER,
+                new MqttPublishVariableHeader(publication.topic(), 0),
+                Unpooled.wrappedBuffer(publication.payload())));
+    }
+
+    /** Returns the length of an MQTT 5 PUBLISH packet at QoS 0 without properties. */
+    private static int computePacketLength(Publication publication) {
+        int remainingLength =
+                Short.BYTES + ByteBufUtil.utf8Bytes(publication.topic()) + 1 + publication.payload().length;
+        return 1 + CodedOutputStream.computeUInt32SizeNoTag(remainingLength) + remainingLength;
+    }
+
+    /** Closes a connection whose device has stopped reading, since a queue would grow and outlive the deadlines. */
+    private void writePacket(MqttMessage packet) {
+        if (channel.isWritable()) {
+            var _ = channel.writeAndFlush(packet, channel.voidPromise());
+        } else {
+            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            closeChannel();
+        }
+    }
+
+    private boolean disconnectIfRevoked() {
+        boolean isRevoked = core.getRegistry().getKeyGeneration(login.deviceIndex()) != login.keyGeneration();
+        if (isRevoked) {
+            disconnectDevice(Disconnect.NOT_AUTHORIZED);
+        }
+        return isRevoked;
+    }
+
+    /** The core limits requests per device. This limit comes before the cost of parsing, and covers every packet. */
+    private boolean isAboveRateLimit() {
+        long windowNumber = core.getMonotonicMillis() / (RATE_WINDOW_SECONDS * 1000);
+        if (windowNumber != rateWindowNumber) {
+            rateWindowNumber = windowNumber;
+            windowPacketCount = 0;
+        }
+        GatewaySettings settings = core.getSettings();
+        int requestCount = settings.deviceRequestBurst() + RATE_WINDOW_SECONDS * settings.deviceRequestsPerS();
+        return ++windowPacketCount > PACKETS_PER_REQUEST * requestCount;
+    }
+
+    private void disconnectDevice(Disconnect reason) {
+        if (login.isVersion5() && !isClosing) {
+            writePacket(MqttMessageBuilders.disconnect()
+                    .reasonCode(reason.byteValue())
+                    .build());
+        }
+        closeChannel();
+    }
+
+    private void closeChannel() {
+        isClosing = true;
+        var _ = channel.close();
+    }
+
+    private static MqttFixedHeader createHeader(MqttMessageType type) {
+        return new MqttFixedHeader(type, /* isDup= */ false, MqttQoS.AT_MOST_ONCE, /* isRetain= */ false, 0);
+    }
+}

@@ -1,0 +1,219 @@
+package io.gridshed.gateway.mqtt;
+
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.gateway.shard.BarrierWait;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.server.node.ConnectionBudget;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttIdentifierRejectedException;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Handles a connection until its CONNECT packet has authenticated a device, then hands it to {@link DeviceConnection}. */
+final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(LoginHandler.class);
+
+    /** Replaces a longer keep alive, and 0, so that the connections of vanished devices end. */
+    private static final int MAX_KEEP_ALIVE_SECONDS = 600;
+
+    private static final int BARRIER_POLL_MILLIS = 50;
+
+    /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
+    private static final int MAX_EARLY_PACKET_COUNT = 4;
+
+    private final GatewayCore core;
+    private final ConnectionTable table;
+    private final ConnectionBudget<Channel> budget;
+    private final byte[] deviceSecret;
+    private final long connectionNumber;
+    private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>(0);
+    private boolean hasConnectPacket;
+    private boolean isRefused;
+
+    LoginHandler(
+            GatewayCore core,
+            ConnectionTable table,
+            ConnectionBudget<Channel> budget,
+            byte[] deviceSecret,
+            long connectionNumber) {
+        this.core = core;
+        this.table = table;
+        this.budget = budget;
+        this.deviceSecret = deviceSecret;
+        this.connectionNumber = connectionNumber;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Channel channel = context.channel();
+        budget.addConnection(channel);
+        channel.closeFuture().addListener(_ -> budget.removeConnection(channel));
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        while (!earlyPackets.isEmpty()) {
+            // Without an accepted login, the end of the pipeline releases the packet.
+            context.fireChannelRead(earlyPackets.removeFirst());
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+        if (isRefused) {
+            return;
+        }
+        Throwable failure = message.decoderResult().cause();
+        if (hasConnectPacket && earlyPackets.size() < MAX_EARLY_PACKET_COUNT) {
+            earlyPackets.addLast(ReferenceCountUtil.retain(message));
+        } else if (!hasConnectPacket && failure == null && message instanceof MqttConnectMessage connect) {
+            hasConnectPacket = true;
+            if (!core.hasCaughtUp() || !tryAcceptLogin(context, connect)) {
+                decideAfterBarrier(context, connect, new BarrierWait(core));
+            }
+        } else {
+            isRefused = true;
+            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            if (failure instanceof MqttUnacceptableProtocolVersionException) {
+                refuseLogin(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+            } else if (failure instanceof MqttIdentifierRejectedException) {
+                refuseLogin(context, MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED);
+            } else {
+                var _ = context.close();
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug(
+                "Closing the MQTT connection from address={}", context.channel().remoteAddress(), cause);
+        var _ = context.close();
+    }
+
+    /** Clients stop retrying after "bad password", so only a registry that is proven current may refuse a key. */
+    private void decideAfterBarrier(ChannelHandlerContext context, MqttConnectMessage connect, BarrierWait barrier) {
+        if (isRefused || !context.channel().isActive()) {
+            return;
+        }
+        switch (barrier.pollState()) {
+            case PENDING -> {
+                var _ = context.executor()
+                        .schedule(
+                                () -> decideAfterBarrier(context, connect, barrier),
+                                BARRIER_POLL_MILLIS,
+                                TimeUnit.MILLISECONDS);
+            }
+            case TIMED_OUT -> refuseAsUnavailable(context, connect);
+            case COMPLETED -> {
+                if (!tryAcceptLogin(context, connect)) {
+                    core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+                    refuseLogin(
+                            context,
+                            isVersion5(connect)
+                                    ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
+                                    : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+                }
+            }
+        }
+    }
+
+    /** Returns false, without an answer, if this node's registry does not have the credentials. */
+    private boolean tryAcceptLogin(ChannelHandlerContext context, MqttConnectMessage connect) {
+        DeviceRegistry registry = core.getRegistry();
+        String deviceId = connect.payload().userName();
+        byte[] password = connect.payload().passwordInBytes();
+        int deviceIndex =
+                deviceId == null || password == null ? DeviceIdTable.NOT_FOUND : registry.findDeviceIndex(deviceId);
+        int keyGeneration = deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : registry.getKeyGeneration(deviceIndex);
+        if (deviceIndex == DeviceIdTable.NOT_FOUND
+                || !MqttBinding.isPasswordValid(
+                        new DeviceKeyDeriver(deviceSecret).deriveKey(deviceId, keyGeneration), password)) {
+            return false;
+        }
+        if (!budget.tryActivate(context.channel())) {
+            core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+            refuseAsUnavailable(context, connect);
+            return true;
+        }
+        int requestedSeconds = connect.variableHeader().keepAliveTimeSeconds();
+        int keepAliveSeconds =
+                requestedSeconds == 0 ? MAX_KEEP_ALIVE_SECONDS : Math.min(requestedSeconds, MAX_KEEP_ALIVE_SECONDS);
+        var connection = new DeviceConnection(
+                core,
+                table,
+                context.channel(),
+                new DeviceConnection.Login(
+                        deviceIndex, keyGeneration, connectionNumber, isVersion5(connect), getMaxPacketLength(connect)),
+                new MqttBinding(deviceId));
+        table.addConnection(connection);
+        context.channel().closeFuture().addListener(_ -> table.removeConnection(connection));
+        context.pipeline()
+                .addLast(new IdleStateHandler(keepAliveSeconds * 1500L, 0, 0, TimeUnit.MILLISECONDS), connection);
+        var _ = context.writeAndFlush(createAcceptance(connect, keepAliveSeconds));
+        context.pipeline().remove(this);
+        return true;
+    }
+
+    private static boolean isVersion5(MqttConnectMessage connect) {
+        return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    }
+
+    private static long getMaxPacketLength(MqttConnectMessage connect) {
+        return connect.variableHeader().properties().getProperty(MqttProperties.MAXIMUM_PACKET_SIZE)
+                        instanceof MqttProperties.IntegerProperty property
+                ? Integer.toUnsignedLong(property.value())
+                : Long.MAX_VALUE;
+    }
+
+    private MqttMessage createAcceptance(MqttConnectMessage connect, int keepAliveSeconds) {
+        return MqttMessageBuilders.connAck()
+                .returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED)
+                .properties(properties -> {
+                    properties
+                            .maximumQos((byte) 1)
+                            .maximumPacketSize(MqttTransport.MAX_PACKET_LENGTH)
+                            .serverKeepAlive(keepAliveSeconds)
+                            .sessionExpiryInterval(0)
+                            .subscriptionIdentifiersAvailable(false)
+                            .sharedSubscriptionAvailable(false)
+                            .wildcardSubscriptionAvailable(true);
+                    if (connect.payload().clientIdentifier().isEmpty()) {
+                        properties.assignedClientId("connection" + connectionNumber);
+                    }
+                })
+                .build();
+    }
+
+    private void refuseAsUnavailable(ChannelHandlerContext context, MqttConnectMessage connect) {
+        refuseLogin(
+                context,
+                isVersion5(connect)
+                        ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5
+                        : MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE);
+    }
+
+    private void refuseLogin(ChannelHandlerContext context, MqttConnectReturnCode code) {
+        isRefused = true;
+        context.writeAndFlush(MqttMessageBuilders.connAck().returnCode(code).build())
+                .addListener(ChannelFutureListener.CLOSE);
+    }
+}

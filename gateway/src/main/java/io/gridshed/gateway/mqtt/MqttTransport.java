@@ -1,0 +1,148 @@
+package io.gridshed.gateway.mqtt;
+
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.server.node.ConnectionBudget;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The MQTT port. Its own threads do TLS, framing and JSON, so that handshakes never delay a shard; they pass decoded
+ * messages to the core's queues. Close it after the threads that drive the core.
+ */
+public final class MqttTransport implements AutoCloseable {
+    /** The longest payload, and room for a topic and properties. */
+    static final int MAX_PACKET_LENGTH = MqttBinding.MAX_PAYLOAD_LENGTH + 1024;
+
+    private static final int ACCEPT_QUEUE_LENGTH = 4096;
+
+    /** For the TLS handshake and the CONNECT packet together. */
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Bytes that the kernel's send buffer had no room for. */
+    private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(4096, 8192);
+
+    private static final AttributeKey<Long> CONNECTION_NUMBER = AttributeKey.valueOf("gridshed.connectionNumber");
+
+    private final GatewayCore core;
+    private final byte[] deviceSecret;
+    private final SslContext tlsContext;
+    private final EventLoopGroup eventLoops;
+    private final ConnectionTable table = new ConnectionTable();
+    private final ConnectionBudget<Channel> budget;
+
+    private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext, SocketProvider provider) {
+        this.core = core;
+        this.deviceSecret = deviceSecret;
+        this.tlsContext = tlsContext;
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                core.getShards().size(),
+                new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
+                provider.createIoHandlerFactory(
+                        () -> new BatchingSelectStrategy(core.getSettings().pollIntervalMs())));
+        budget = new ConnectionBudget<>(
+                () -> ConnectionBudget.Limits.computeMqttLimits(
+                        ConnectionBudget.readOpenFileLimit(), core.getSettings().maxMqttConnectionCount()),
+                LOGIN_TIMEOUT,
+                System::nanoTime,
+                channel -> {
+                    core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+                    var _ = channel.close();
+                });
+        var _ = eventLoops.scheduleWithFixedDelay(budget::closeExcessConnections, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
+    public static MqttTransport startTransport(
+            GatewayCore core,
+            byte[] deviceSecret,
+            InetSocketAddress address,
+            Path certificateFile,
+            Path keyFile,
+            SocketProvider provider)
+            throws IOException {
+        SslContext tlsContext = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                .protocols("TLSv1.3", "TLSv1.2")
+                // A task would only return to the same event loop, and enter the handshake a second time.
+                .option(OpenSslContextOption.USE_TASKS, false)
+                .build();
+        var transport = new MqttTransport(core, deviceSecret, tlsContext, provider);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(transport.eventLoops)
+                .channel(provider.getServerChannelType())
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
+                .handler(new ConnectionNumberer())
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        transport.initializeConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            transport.close();
+            throw new IOException("Cannot bind MQTT address=" + address + ": " + binding.cause(), binding.cause());
+        }
+        return transport;
+    }
+
+    /** Returns the number of open connections, authenticated or not. */
+    public int getConnectionCount() {
+        return budget.getConnectionCount();
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void initializeConnection(Channel channel) {
+        channel.pipeline()
+                .addLast(
+                        tlsContext.newHandler(channel.alloc()),
+                        new MqttDecoder(MAX_PACKET_LENGTH),
+                        MqttEncoder.INSTANCE,
+                        new LoginHandler(
+                                core,
+                                table,
+                                budget,
+                                deviceSecret,
+                                channel.attr(CONNECTION_NUMBER).get()));
+    }
+
+    /** Numbers connections on the accepting thread, where their order is that of their arrival. */
+    private static final class ConnectionNumberer extends ChannelInboundHandlerAdapter {
+        private long connectionNumber;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            ((Channel) accepted).attr(CONNECTION_NUMBER).set(++connectionNumber);
+            context.fireChannelRead(accepted);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.gridshed.gateway.shard;
+
+import io.gridshed.protocol.message.Command;
+
+/** A transport's way to push to its devices. A shard uses the link on which a device's newest sync arrived. */
+public interface DeviceLink {
+    /**
+     * Sends {@code command} without blocking, or drops it. Called on the device's shard thread.
+     *
+     * @param writeDeadlineNanos the monotonic time after which the message must not be written to a socket
+     */
+    void sendPush(int deviceIndex, Command command, long writeDeadlineNanos);
+}

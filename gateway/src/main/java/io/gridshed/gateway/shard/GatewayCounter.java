@@ -1,0 +1,35 @@
+package io.gridshed.gateway.shard;
+
+import java.util.Locale;
+
+/** What a gateway counts. docs/gateway.md describes each metric. */
+public enum GatewayCounter {
+    HANDSHAKES,
+    SESSIONS_REPLACED,
+    SYNCS,
+    SYNCS_UNAVAILABLE,
+    SYNCS_REDIRECTED,
+    PUSHES_FIRST,
+    PUSHES_RETRANSMITTED,
+    PUSHES_STANDBY,
+    PUSHES_PROBE,
+    CONFIRMATIONS,
+    COMMANDS_CONFIRMED,
+    READINGS_ACKNOWLEDGED,
+    UPLOADS_DEFERRED,
+    UPLOADS_REFUSED,
+    BARRIERS_COMPLETED,
+    BARRIERS_LATE,
+    BARRIERS_FAILED,
+    MESSAGES_INVALID,
+    MESSAGES_UNAUTHORIZED,
+    MESSAGES_REPLAYED,
+    MESSAGES_RATE_LIMITED,
+    MESSAGES_OVERFLOWED,
+    WRITES_DROPPED,
+    MQTT_CONNECTIONS_REFUSED;
+
+    public String getMetricName() {
+        return "gridshed.gateway." + name().toLowerCase(Locale.ROOT).replace('_', '.');
+    }
+}

@@ -1,0 +1,82 @@
+package io.gridshed.gateway.shard;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+
+/**
+ * Requests that wait for a shard. While it is overloaded, the newest go first: in order of arrival, every reply would
+ * come after its device's timeout, and the retransmissions would sustain the overload (journal/retry-collapse.md).
+ */
+final class RequestQueue {
+    static final int CAPACITY = 1 << 15;
+
+    /** Below a device's least timeout. */
+    static final int MAX_ORDERED_DELAY_MILLIS = 200;
+
+    /** By then the device has sent the request again, and the status in this copy is out of date. */
+    static final int MAX_DELAY_MILLIS = 4500;
+
+    private static final int ARRIVAL_CAPACITY = 1 << 14;
+
+    private final GatewayCounters counters;
+    private final TaskQueue arrivals;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final LongArrayFIFOQueue arrivalMillis = new LongArrayFIFOQueue();
+    private long nowMillis;
+
+    RequestQueue(GatewayCounters counters) {
+        this.counters = counters;
+        arrivals = new TaskQueue(ARRIVAL_CAPACITY, counters);
+    }
+
+    /** Returns where any thread submits a request. All other methods belong to the shard's thread. */
+    TaskQueue getArrivals() {
+        return arrivals;
+    }
+
+    /** Takes the arrivals, and drops the oldest requests above {@link #CAPACITY} or {@link #MAX_DELAY_MILLIS}. */
+    void advanceTo(long newMillis) {
+        nowMillis = newMillis;
+        arrivals.drainTasks(this::addTask, ARRIVAL_CAPACITY);
+        while (getOldestDelayMillis() > MAX_DELAY_MILLIS) {
+            dropOldestTask();
+        }
+    }
+
+    /** Runs one batch of tasks, and returns whether there was any. */
+    boolean runTasks() {
+        int taskCount = Math.min(tasks.size(), Worker.BATCH_SIZE);
+        boolean isOverloaded = getOldestDelayMillis() > MAX_ORDERED_DELAY_MILLIS;
+        for (int index = 0; index < taskCount; index++) {
+            (isOverloaded ? removeNewestTask() : removeOldestTask()).run();
+        }
+        return taskCount > 0;
+    }
+
+    private void addTask(Runnable task) {
+        if (tasks.size() == CAPACITY) {
+            dropOldestTask();
+        }
+        tasks.addLast(task);
+        arrivalMillis.enqueue(nowMillis);
+    }
+
+    private long getOldestDelayMillis() {
+        return tasks.isEmpty() ? 0 : nowMillis - arrivalMillis.firstLong();
+    }
+
+    private void dropOldestTask() {
+        var _ = removeOldestTask();
+        counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
+    }
+
+    private Runnable removeOldestTask() {
+        arrivalMillis.dequeueLong();
+        return tasks.removeFirst();
+    }
+
+    private Runnable removeNewestTask() {
+        arrivalMillis.dequeueLastLong();
+        return tasks.removeLast();
+    }
+}

@@ -1,0 +1,113 @@
+package io.gridshed.gateway.shard;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.UploadCredit;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard knows from each device's last sync with this node, by slot. It holds no keys or addresses. */
+final class SessionStates {
+    private @Nullable DeviceLink[] links = new DeviceLink[0];
+    private boolean[] isPrimary = new boolean[0];
+
+    /** Whether the last sync was the first since a boot or an outage, or reported a backlog. */
+    private boolean[] isCatchingUp = new boolean[0];
+
+    private char[] roundTripMillis = new char[0];
+    private int[] contactTimeSeconds = new int[0];
+
+    /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
+    private int[] optOutReports = new int[0];
+
+    /** By slot: the key generation of its opt-out report. Most devices keep generation 0 and have no entry. */
+    private final Int2IntOpenHashMap reportGenerations = new Int2IntOpenHashMap();
+
+    void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
+        ensureCapacity(slot);
+        // Storing an unchanged reference would still make the garbage collector scan its card.
+        if (!link.equals(links[slot])) {
+            links[slot] = link;
+        }
+        isPrimary[slot] = request.isPrimary();
+        isCatchingUp[slot] = request.roundTripMillis() == 0
+                || request.bufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
+        roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
+        recordContact(slot, nowMillis);
+    }
+
+    /** Records a sync, or an upload, which may replace a heartbeat. */
+    void recordContact(int slot, long nowMillis) {
+        ensureCapacity(slot);
+        contactTimeSeconds[slot] = (int) (nowMillis / 1000);
+    }
+
+    void recordOptOutState(int slot, int keyGeneration, DeviceStatus status) {
+        ensureCapacity(slot);
+        int comparison = Integer.compareUnsigned(keyGeneration, reportGenerations.get(slot));
+        if (comparison < 0) {
+            return;
+        }
+        if (comparison > 0) {
+            reportGenerations.put(slot, keyGeneration);
+            optOutReports[slot] = 0;
+        }
+        int report = status.optOutCounter() << 1 | (status.isOptedOut() ? 1 : 0);
+        if (Integer.compareUnsigned(report, optOutReports[slot]) > 0) {
+            optOutReports[slot] = report;
+        }
+    }
+
+    /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
+    boolean isOptedOut(int slot, DeviceRegistry registry, int deviceIndex) {
+        return (optOutReports[slot] & 1) != 0
+                && optOutReports[slot] >>> 1 >= registry.getOptOutCounter(deviceIndex)
+                && reportGenerations.get(slot) == registry.getKeyGeneration(deviceIndex);
+    }
+
+    /** Returns the link of the device's last sync, or null if it has none. */
+    @Nullable
+    DeviceLink getLink(int slot) {
+        return slot < links.length ? links[slot] : null;
+    }
+
+    boolean isPrimary(int slot) {
+        return isPrimary[slot];
+    }
+
+    /** Returns the round-trip time that the device measured, or 0 if it has none. */
+    int getRoundTripMillis(int slot) {
+        return roundTripMillis[slot];
+    }
+
+    int getSecondsSinceContact(int slot, long nowMillis) {
+        return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
+    }
+
+    /**
+     * Returns whether the device has been silent for over {@code silentSeconds}, or is still catching up. Any thread may
+     * call this, and may see an older sync than the last.
+     */
+    boolean isReturning(int slot, int silentSeconds, long nowMillis) {
+        boolean[] flags = isCatchingUp;
+        int[] times = contactTimeSeconds;
+        if (slot >= flags.length || slot >= times.length) {
+            return false;
+        }
+        return flags[slot] || (times[slot] != 0 && (int) (nowMillis / 1000) - times[slot] > silentSeconds);
+    }
+
+    private void ensureCapacity(int slot) {
+        if (slot >= links.length) {
+            int capacity = ShardLayout.computeCapacity(slot);
+            links = Arrays.copyOf(links, capacity);
+            isPrimary = Arrays.copyOf(isPrimary, capacity);
+            isCatchingUp = Arrays.copyOf(isCatchingUp, capacity);
+            roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
+            contactTimeSeconds = Arrays.copyOf(contactTimeSeconds, capacity);
+            optOutReports = Arrays.copyOf(optOutReports, capacity);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.gridshed.gateway.shard;
+
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.Arrays;
+
+/** A FIFO that holds each slot at most once, so that the number of devices bounds it. */
+final class SlotQueue {
+    private final IntArrayFIFOQueue order = new IntArrayFIFOQueue();
+    private long[] memberBits = new long[0];
+
+    void addSlot(int slot) {
+        int wordIndex = slot / Long.SIZE;
+        if (wordIndex >= memberBits.length) {
+            memberBits = Arrays.copyOf(memberBits, ShardLayout.computeCapacity(wordIndex));
+        }
+        if ((memberBits[wordIndex] & 1L << slot) == 0) {
+            memberBits[wordIndex] |= 1L << slot;
+            order.enqueue(slot);
+        }
+    }
+
+    int removeSlot() {
+        int slot = order.dequeueInt();
+        memberBits[slot / Long.SIZE] &= ~(1L << slot);
+        return slot;
+    }
+
+    boolean isEmpty() {
+        return order.isEmpty();
+    }
+}

@@ -1,0 +1,176 @@
+package io.gridshed.gateway.shard;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.ShadowTable;
+import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.UploadCredit;
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
+final class SyncResponder {
+    /** Outlasts an election, during which no other node could answer either. */
+    static final int BARRIER_TIMEOUT_MILLIS = 2000;
+
+    private static final long KEEPALIVE_BARRIER_AGE_NANOS = 2_000_000_000L;
+    private static final int MAX_PENDING_COUNT = 1 << 16;
+    private static final SyncReply UNAVAILABLE = new SyncReply.Unavailable(1000);
+
+    private record PendingSync(
+            int deviceIndex,
+            SyncRequest request,
+            Responder<SyncReply> responder,
+            long barrierNumber,
+            long deadlineMillis) {}
+
+    private final GatewayCore core;
+    private final DeviceRegistry registry;
+    private final ShadowTable shadows;
+    private final SessionStates sessions;
+    private final PushScheduler pushes;
+    private final NodeList nodeList;
+
+    /** Ordered by barrier number. */
+    private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
+
+    SyncResponder(GatewayCore core, SessionStates sessions, PushScheduler pushes) {
+        this.core = core;
+        this.sessions = sessions;
+        this.pushes = pushes;
+        registry = core.getRegistry();
+        shadows = core.getControl().getState().getShadows();
+        GatewayDependencies dependencies = core.getDependencies();
+        nodeList = Objects.requireNonNull(dependencies.nodeLists().get(dependencies.region()));
+    }
+
+    void addRequest(int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long nowMillis) {
+        if (isKeepalive(deviceIndex, request)) {
+            if (!request.isHeartbeat()) {
+                responder.sendReply(SyncReply.KEEPALIVE_ACK, core.getDefaultWriteDeadlineNanos());
+            }
+        } else if (pendingSyncs.size() >= MAX_PENDING_COUNT) {
+            sendUnavailable(responder);
+        } else {
+            awaitNextBarrier(deviceIndex, request, responder, nowMillis + BARRIER_TIMEOUT_MILLIS);
+        }
+    }
+
+    /** Answers one batch of the syncs whose barrier has completed or timed out. Returns whether there was any. */
+    boolean sendReplies(long nowMillis) {
+        if (pendingSyncs.isEmpty()) {
+            return false;
+        }
+        core.getBarriers().requestSyncBarrier();
+        Barrier barrier = core.getBarriers().getNewestCompleted();
+        boolean isSendWindowOpen = barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos());
+        boolean isClockValid = core.getControl().isClockValid();
+        long regionTimeMillis = core.getControl().getRegionTimeMillis();
+        int handledCount = 0;
+        for (; handledCount < Worker.BATCH_SIZE && !pendingSyncs.isEmpty(); handledCount++) {
+            PendingSync sync = pendingSyncs.getFirst();
+            boolean hasBarrier = isClockValid && sync.barrierNumber() <= barrier.number();
+            boolean isExpired = !isClockValid || nowMillis >= sync.deadlineMillis();
+            if (!hasBarrier && !isExpired) {
+                break;
+            }
+            pendingSyncs.removeFirst();
+            if (hasBarrier && trySendReply(sync, barrier, isSendWindowOpen, regionTimeMillis, nowMillis)) {
+                continue;
+            }
+            if (isExpired) {
+                sendUnavailable(sync.responder());
+            } else {
+                awaitNextBarrier(sync.deviceIndex(), sync.request(), sync.responder(), sync.deadlineMillis());
+            }
+        }
+        return handledCount > 0;
+    }
+
+    /**
+     * Returns whether the node has nothing to tell the sender of a heartbeat or of a standby's sync. A node without a
+     * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
+     */
+    private boolean isKeepalive(int deviceIndex, SyncRequest request) {
+        if (request.isPrimary() && (!request.isHeartbeat() || request.nodeListVersion() != nodeList.getVersion())) {
+            return false;
+        }
+        SequenceNumber applied = request.status().appliedSequenceNumber();
+        long recentNanos = core.getTimeSource().getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
+        Barrier barrier = core.getBarriers().getNewestCompleted();
+        boolean isCurrent =
+                applied.index() == shadows.getIndex(deviceIndex) && applied.epoch() == shadows.getEpoch(deviceIndex);
+        // A reply would duplicate the push, and the device would confirm it with a further exchange.
+        return barrier.number() > 0
+                && barrier.isSendWindowOpen(recentNanos)
+                && (isCurrent
+                        || (request.isHeartbeat()
+                                && pushes.isPushImminent(core.getLayout().getSlot(deviceIndex))))
+                && registry.isOwned(deviceIndex);
+    }
+
+    /** Returns false for a curtailment outside the send window, or one that an uncommitted opt-out will release. */
+    private boolean trySendReply(
+            PendingSync sync, Barrier barrier, boolean isSendWindowOpen, long regionTimeMillis, long nowMillis) {
+        int deviceIndex = sync.deviceIndex();
+        SyncRequest request = sync.request();
+        boolean isOwned = registry.isOwned(deviceIndex);
+        DesiredState state = shadows.getDesiredState(deviceIndex);
+        if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
+            return true;
+        }
+        int slot = core.getLayout().getSlot(deviceIndex);
+        if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, registry, deviceIndex))) {
+            return false;
+        }
+        UploadCredit credit = request.isPrimary()
+                ? core.getCredits().grantCredit(request.bufferedReadingCount(), nowMillis)
+                : UploadCredit.NONE;
+        var reply = new SyncReply.Current(
+                regionTimeMillis,
+                GatewayCore.createCommand(state, regionTimeMillis),
+                credit,
+                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList);
+        sync.responder()
+                .sendReply(
+                        reply,
+                        state.isCurtailment() ? barrier.writeDeadlineNanos() : core.getDefaultWriteDeadlineNanos());
+        if (state.sequenceNumber().isNewerThan(request.status().appliedSequenceNumber())) {
+            pushes.handleReplySent(slot);
+        }
+        return true;
+    }
+
+    /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
+    private static boolean needsRelease(DeviceStatus status, DesiredState release) {
+        SequenceNumber applied = status.appliedSequenceNumber();
+        return !applied.equals(SequenceNumber.ZERO) && release.sequenceNumber().isNewerThan(applied);
+    }
+
+    /** Returns false for a removed device, which has no destination and keeps receiving its last release. */
+    private boolean trySendRedirect(PendingSync sync) {
+        NodeList destination =
+                core.getDependencies().nodeLists().get(registry.getDestinationRegion(sync.deviceIndex()));
+        if (destination != null) {
+            core.getCounters().incrementCount(GatewayCounter.SYNCS_REDIRECTED);
+            sync.responder().sendReply(new SyncReply.Redirect(destination), core.getDefaultWriteDeadlineNanos());
+        }
+        return destination != null;
+    }
+
+    private void awaitNextBarrier(
+            int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long deadlineMillis) {
+        pendingSyncs.addLast(new PendingSync(
+                deviceIndex, request, responder, core.getBarriers().getNextNumber(), deadlineMillis));
+    }
+
+    private void sendUnavailable(Responder<SyncReply> responder) {
+        core.getCounters().incrementCount(GatewayCounter.SYNCS_UNAVAILABLE);
+        responder.sendReply(UNAVAILABLE, core.getDefaultWriteDeadlineNanos());
+    }
+}

@@ -1,0 +1,5 @@
+/** Runs the gateway core and its CoAP binding on Netty UDP sockets. */
+@NullMarked
+package io.gridshed.gateway.udp;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,85 @@
+package io.gridshed.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.agent.AgentSettings;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.session.FromNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What CoAP devices hear from nodes that have just started. All durations are simulated time. */
+class CatchUpTest {
+    private final SimulatedCell cell = new SimulatedCell(1, AgentSettings.DEFAULTS, Map.of());
+
+    @Test
+    void deniesADeviceOnlyAfterABarrier() {
+        setCutOff(true);
+        cell.devices.add(cell.createDevice(1, 0));
+        cell.runFor(30_000);
+        assertThat(cell.transmissions).noneMatch(sent -> sent.message() instanceof FromNode.UnknownDevice);
+
+        setCutOff(false);
+        cell.runFor(30_000);
+
+        assertThat(cell.transmissions).anyMatch(sent -> sent.message() instanceof FromNode.UnknownDevice);
+    }
+
+    @Test
+    void refusesNoKeyThatItHasYetToLearn() {
+        setCutOff(true);
+        cell.log.revokeKey(0);
+        cell.devices.set(0, cell.createDevice(0, 1));
+        cell.runFor(30_000);
+        assertThat(cell.sumCounter(GatewayCounter.MESSAGES_UNAUTHORIZED)).isZero();
+
+        setCutOff(false);
+        cell.runFor(30_000);
+
+        assertThat(cell.devices.getFirst().agent.isConnected()).isTrue();
+    }
+
+    @Test
+    void defersAnUploadUnderAKeyThatMayBeRevoked() {
+        setCutOff(true);
+        assertThat(uploadReading().storedCount()).isZero();
+
+        setCutOff(false);
+        cell.runFor(1000);
+
+        assertThat(uploadReading().storedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void countsTheSessionsThatTwoUnitsWithOneKeyReplace() {
+        cell.runFor(60_000);
+        assertThat(cell.sumCounter(GatewayCounter.SESSIONS_REPLACED)).isZero();
+
+        cell.devices.set(0, cell.createDevice(0, 0));
+        cell.runFor(60_000);
+
+        assertThat(cell.sumCounter(GatewayCounter.SESSIONS_REPLACED)).isPositive();
+    }
+
+    private UploadReply uploadReading() {
+        long intervalMillis = TestDevice.INTERVAL_SECONDS * 1000L;
+        var reading = new Reading(
+                (cell.clock.getEpochMillis() / intervalMillis - 1) * intervalMillis, 100, 0, SequenceNumber.ZERO);
+        ReadingChunk chunk = ReadingChunk.encodeAll(TestDevice.INTERVAL_SECONDS, List.of(reading))
+                .getFirst();
+        List<UploadReply> replies = new ArrayList<>();
+        cell.nodes.getFirst().core.getShard(0).handleUpload(0, chunk, (reply, _) -> replies.add(reply));
+        cell.runFor(1000);
+        return replies.getFirst();
+    }
+
+    private void setCutOff(boolean isCutOff) {
+        cell.nodes.forEach(node -> node.control.isCutOff = isCutOff);
+    }
+}

@@ -1,0 +1,70 @@
+package io.gridshed.gateway;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.rpc.RpcServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Gateways of one region on real loopback sockets, with the control log and the reading store in memory. */
+final class LoopbackCell implements AutoCloseable {
+    static final String REGION = "north";
+
+    record Node(NodeContext context, DeviceObservations observations, Gateway gateway, RpcServer rpcServer) {}
+
+    final ClusterDirectory directory;
+    final ClusterConfig config;
+    final MemoryControlLog log;
+    final MemoryReadingSink readings = new MemoryReadingSink(Runnable::run);
+    final List<Node> nodes = new ArrayList<>();
+
+    LoopbackCell(Path dataDirectory, int deviceCount, Map<String, Object> settingsOverrides) throws IOException {
+        directory = ClusterDirectory.locateCluster(dataDirectory);
+        config = new ClusterLayout(List.of(REGION), ZoneOffset.UTC, 1, 3, 0, TestDevice.INTERVAL_SECONDS)
+                .createConfigOnFreePorts()
+                .withSettings("gateway", settingsOverrides);
+        SecretGenerator.generateSecrets(
+                directory.getSecrets(), config, Instant.ofEpochMilli(SystemTimeSource.INSTANCE.getEpochMillis()));
+        directory.writeConfig(config);
+        log = new MemoryControlLog(SystemTimeSource.INSTANCE, deviceCount);
+    }
+
+    /** Starts the next of the three nodes. */
+    Node startNode(SocketProvider provider) throws IOException {
+        NodeContext context = NodeContext.openContext(directory, REGION + "-" + (nodes.size() + 1));
+        var observations = new DeviceObservations();
+        Gateway gateway;
+        try {
+            gateway = Gateway.startGateway(context, log.addReplica(Runnable::run), observations, readings, provider);
+        } catch (IOException e) {
+            context.close();
+            throw e;
+        }
+        nodes.add(new Node(
+                context,
+                observations,
+                gateway,
+                RpcServer.startServer(context.node(), context.secrets(), gateway.getServices())));
+        return nodes.getLast();
+    }
+
+    @Override
+    public void close() {
+        for (Node node : nodes) {
+            node.gateway().close();
+            node.rpcServer().close();
+            node.context().close();
+        }
+    }
+}

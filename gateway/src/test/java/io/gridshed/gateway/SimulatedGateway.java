@@ -1,0 +1,46 @@
+package io.gridshed.gateway;
+
+import io.gridshed.agent.AgentSettings;
+import io.gridshed.gateway.shard.BarrierWait;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import java.util.Map;
+
+/** One gateway of a {@link SimulatedCell} with one enrolled device, for the tests of the transports' packages. */
+public final class SimulatedGateway {
+    private final SimulatedCell cell = new SimulatedCell(1, AgentSettings.DEFAULTS, Map.of());
+
+    public GatewayCore getCore() {
+        return cell.nodes.getFirst().core;
+    }
+
+    public byte[] getDeviceSecret() {
+        return SimulatedCell.DEVICE_SECRET;
+    }
+
+    public DeviceCredentials getCredentials() {
+        return cell.devices.getFirst().credentials;
+    }
+
+    /** Completes the node's first read barrier. */
+    public void completeBarrier() {
+        var barrier = new BarrierWait(getCore());
+        while (barrier.pollState() == BarrierWait.State.PENDING) {
+            advanceClock(1);
+        }
+    }
+
+    public void setCutOff(boolean isCutOff) {
+        cell.nodes.getFirst().control.isCutOff = isCutOff;
+    }
+
+    /** Commits a new key, which {@link #getCredentials()} returns from then on. */
+    public void rotateKey() {
+        cell.log.revokeKey(0);
+        cell.devices.set(0, cell.createDevice(0, 1));
+    }
+
+    public void advanceClock(long durationMillis) {
+        cell.clock.advanceBy(durationMillis);
+    }
+}

@@ -1,0 +1,161 @@
+package io.gridshed.gateway.mqtt;
+
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_ACCEPTED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.gateway.SimulatedGateway;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.server.node.ConnectionBudget;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The answers to a CONNECT packet, and the properties that it sets. All durations are simulated time. */
+class LoginTest {
+    private static final int MAX_PACKET_LENGTH = 4096;
+
+    private final SimulatedGateway gateway = new SimulatedGateway();
+    private final ConnectionTable table = new ConnectionTable();
+    private final ConnectionBudget<Channel> budget = new ConnectionBudget<>(
+            () -> new ConnectionBudget.Limits(100, 100), Duration.ofSeconds(15), () -> 0, connection -> {
+                var _ = connection.close();
+            });
+
+    @Test
+    void judgesNoKeyBeforeItHasCaughtUp() {
+        DeviceCredentials revoked = gateway.getCredentials();
+        gateway.setCutOff(true);
+        gateway.rotateKey();
+
+        assertThat(readReturnCode(logIn())).isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+        assertThat(readReturnCode(logIn(revoked, MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+
+        gateway.setCutOff(false);
+        assertThat(readReturnCode(logIn(revoked, MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
+    }
+
+    @Test
+    void acceptsAKeyThatALaggingNodeLearnsDuringTheLogin() {
+        gateway.completeBarrier();
+        gateway.setCutOff(true);
+        gateway.rotateKey();
+        gateway.setCutOff(false);
+
+        EmbeddedChannel channel = logIn();
+
+        assertThat(readReturnCode(channel)).isEqualTo(CONNECTION_ACCEPTED);
+        assertThat(channel.<Object>readOutbound()).isInstanceOf(MqttSubAckMessage.class);
+    }
+
+    @Test
+    void answersAnUnsupportedProtocolLevel() {
+        EmbeddedChannel channel = openChannel();
+
+        channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex("100c00044d5154540602003c0000")));
+
+        assertThat(readReturnCode(channel)).isEqualTo(CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+    }
+
+    @Test
+    void repeatsAnUnsignedRequestId() {
+        assertThat(sendSync(logIn())).first().asString().contains("\"request_id\":3000000000", "current");
+    }
+
+    @Test
+    void reportsAReplyAboveTheMaximumPacketSize() {
+        assertThat(sendSync(logIn(gateway.getCredentials(), 256)))
+                .first()
+                .asString()
+                .contains("Maximum Packet Size");
+    }
+
+    @Test
+    void countsASecondUnitWithTheSameKey() {
+        logIn();
+        logIn();
+
+        assertThat(gateway.getCore().getCounters().getCount(GatewayCounter.SESSIONS_REPLACED))
+                .isEqualTo(1);
+    }
+
+    private EmbeddedChannel openChannel() {
+        return new EmbeddedChannel(
+                new MqttDecoder(), new LoginHandler(gateway.getCore(), table, budget, gateway.getDeviceSecret(), 1));
+    }
+
+    private EmbeddedChannel logIn() {
+        return logIn(gateway.getCredentials(), MAX_PACKET_LENGTH);
+    }
+
+    /** Subscribes without waiting for the CONNACK, as MQTT allows. */
+    private EmbeddedChannel logIn(DeviceCredentials credentials, int maxPacketLength) {
+        var properties = new MqttProperties();
+        properties.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, maxPacketLength));
+        EmbeddedChannel channel = openChannel();
+        channel.writeInbound(
+                MqttMessageBuilders.connect()
+                        .protocolVersion(MqttVersion.MQTT_5)
+                        .clientId("client")
+                        .properties(properties)
+                        .username(credentials.deviceId())
+                        .password(HexFormat.of().formatHex(credentials.key()).getBytes(UTF_8))
+                        .build(),
+                MqttMessageBuilders.subscribe()
+                        .messageId(1)
+                        .addSubscription(MqttQoS.AT_MOST_ONCE, "devices/device-0/down/#")
+                        .build());
+        runForThreeSeconds(channel);
+        return channel;
+    }
+
+    /** Returns the payloads of the publications that answer the sync. */
+    private List<String> sendSync(EmbeddedChannel channel) {
+        channel.writeInbound(MqttMessageBuilders.publish()
+                .topicName("devices/device-0/up/sync")
+                .qos(MqttQoS.AT_MOST_ONCE)
+                .payload(Unpooled.copiedBuffer("""
+                        {"request_id": 3000000000, "epoch": 0, "index": 0, "energy_j": 0, "uptime_ms": 1, "power_w": 1500.5}
+                        """, UTF_8))
+                .build());
+        runForThreeSeconds(channel);
+        return channel.outboundMessages().stream()
+                .filter(MqttPublishMessage.class::isInstance)
+                .map(packet -> ((MqttPublishMessage) packet).payload().toString(UTF_8))
+                .toList();
+    }
+
+    private void runForThreeSeconds(EmbeddedChannel channel) {
+        for (int step = 0; step < 300; step++) {
+            gateway.advanceClock(10);
+            gateway.getCore().getShards().forEach(GatewayShard::runOnce);
+            channel.advanceTimeBy(10, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+    }
+
+    private static MqttConnectReturnCode readReturnCode(EmbeddedChannel channel) {
+        return channel.<MqttConnAckMessage>readOutbound().variableHeader().connectReturnCode();
+    }
+}

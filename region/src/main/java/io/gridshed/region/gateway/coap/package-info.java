@@ -1,5 +1,0 @@
-/** Binds CoAP and OSCORE datagrams to the gateway core, without sockets or threads. */
-@NullMarked
-package io.gridshed.region.gateway.coap;
-
-import org.jspecify.annotations.NullMarked;

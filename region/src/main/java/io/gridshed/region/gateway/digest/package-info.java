@@ -1,5 +1,0 @@
-/** Shares each node's device observations with the other nodes of its cell. */
-@NullMarked
-package io.gridshed.region.gateway.digest;
-
-import org.jspecify.annotations.NullMarked;

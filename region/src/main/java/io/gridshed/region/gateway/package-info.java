@@ -1,5 +1,0 @@
-/** The device-facing side of a cell node. */
-@NullMarked
-package io.gridshed.region.gateway;
-
-import org.jspecify.annotations.NullMarked;

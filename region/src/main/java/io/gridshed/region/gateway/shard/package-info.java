@@ -1,5 +1,0 @@
-/** The transport-independent gateway core. It has no sockets or threads, and reads time through interfaces. */
-@NullMarked
-package io.gridshed.region.gateway.shard;
-
-import org.jspecify.annotations.NullMarked;

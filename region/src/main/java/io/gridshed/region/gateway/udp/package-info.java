@@ -1,5 +1,0 @@
-/** Runs the gateway core and its CoAP binding on Netty UDP sockets. */
-@NullMarked
-package io.gridshed.region.gateway.udp;
-
-import org.jspecify.annotations.NullMarked;

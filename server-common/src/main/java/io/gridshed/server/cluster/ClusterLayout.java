@@ -1,0 +1,91 @@
+package io.gridshed.server.cluster;
+
+import com.google.common.base.Preconditions;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.config.RegionConfig;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The shape of a cluster, from which its configuration follows. Nodes are named {@code SITE-1},
+ * {@code SITE-2} and so on.
+ */
+public record ClusterLayout(
+        List<String> regions,
+        ZoneId timeZone,
+        int centerNodeCount,
+        int votersPerRegion,
+        int nonVotersPerRegion,
+        int readingIntervalS) {
+    public static final String LOOPBACK_ADDRESS = "127.0.0.1";
+    public static final String WILDCARD_ADDRESS = "0.0.0.0";
+
+    /** Returns a configuration in which every node listens on the loopback address. */
+    public ClusterConfig createConfig(int basePort) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        addNodes(nodes, ClusterConfig.CENTER, centerNodeCount, 0, basePort);
+        for (String region : regions) {
+            addNodes(nodes, region, votersPerRegion, nonVotersPerRegion, basePort);
+        }
+        return assembleConfig(nodes);
+    }
+
+    /**
+     * Returns a configuration for real hosts, on which nodes listen on every interface. The counts of nodes are ignored:
+     * each site gets a node per host. A host that is named again gets the next range of ports.
+     */
+    public ClusterConfig createConfigOnHosts(
+            Map<String, List<String>> voterHostsBySite, Map<String, List<String>> nonVoterHostsBySite, int basePort) {
+        Preconditions.checkArgument(
+                voterHostsBySite.keySet().containsAll(nonVoterHostsBySite.keySet()),
+                "each of the sites %s has non-voters and so needs hosts for its voters",
+                nonVoterHostsBySite.keySet());
+        List<NodeConfig> nodes = new ArrayList<>();
+        Multiset<String> usedHosts = HashMultiset.create();
+        voterHostsBySite.forEach((site, voterHosts) -> {
+            List<String> hosts = Stream.concat(
+                            voterHosts.stream(), nonVoterHostsBySite.getOrDefault(site, List.of()).stream())
+                    .toList();
+            for (int number = 1; number <= hosts.size(); number++) {
+                String host = hosts.get(number - 1);
+                int port = basePort + usedHosts.add(host, 1) * NodePort.COUNT;
+                nodes.add(createNode(site, number, voterHosts.size(), host, WILDCARD_ADDRESS, port));
+            }
+        });
+        return assembleConfig(nodes);
+    }
+
+    /** Returns a configuration on a random range of ports that are free now, and reserves it. */
+    public ClusterConfig createConfigOnFreePorts() throws IOException {
+        int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);
+        return createConfig(FreePorts.reservePorts(nodeCount));
+    }
+
+    private ClusterConfig assembleConfig(List<NodeConfig> nodes) {
+        List<RegionConfig> regionConfigs = regions.stream()
+                .map(name -> new RegionConfig(name, timeZone, List.of()))
+                .toList();
+        return new ClusterConfig(ClusterConfig.FORMAT_VERSION, readingIntervalS, regionConfigs, nodes, Map.of());
+    }
+
+    private static void addNodes(List<NodeConfig> nodes, String site, int voterCount, int nonVoterCount, int basePort) {
+        for (int number = 1; number <= voterCount + nonVoterCount; number++) {
+            int port = basePort + nodes.size() * NodePort.COUNT;
+            nodes.add(createNode(site, number, voterCount, LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, port));
+        }
+    }
+
+    private static NodeConfig createNode(
+            String site, int number, int voterCount, String host, String bindHost, int basePort) {
+        NodeConfig.Role role = number <= voterCount ? NodeConfig.Role.VOTER : NodeConfig.Role.NON_VOTER;
+        return new NodeConfig(site + "-" + number, site, role, host, bindHost, host, basePort);
+    }
+}

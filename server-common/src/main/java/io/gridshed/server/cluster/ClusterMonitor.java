@@ -1,0 +1,114 @@
+package io.gridshed.server.cluster;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.NodeInfo;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.node.LogKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Asks the nodes of a cluster for their state. Thread-safe. */
+public final class ClusterMonitor implements AutoCloseable {
+    /** Fifteen JVMs that share two cores need about a minute to start. */
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private final ClusterConfig config;
+    private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
+
+    public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
+        this.config = config;
+        for (NodeConfig node : config.nodes()) {
+            clients.put(node.id(), OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO));
+        }
+    }
+
+    /** Returns the node's replica of its site's control log, or of the center's log. */
+    public static NodeInfo.Log getSiteLog(NodeInfo node) {
+        LogKind kind = node.site().equals(ClusterConfig.CENTER) ? LogKind.CENTER : LogKind.CONTROL;
+        return Objects.requireNonNull(node.logs().get(kind.getLogName()));
+    }
+
+    /** Asks the nodes in parallel. A node that does not answer is absent from the result. */
+    public Map<String, NodeInfo> getNodes(Collection<String> nodeIds) {
+        List<CompletableFuture<Optional<NodeInfo>>> answers = nodeIds.stream()
+                .map(id -> CompletableFuture.supplyAsync(() -> findNode(id), Thread::startVirtualThread))
+                .toList();
+        try {
+            return answers.stream()
+                    .flatMap(answer -> answer.join().stream())
+                    .collect(Collectors.toMap(NodeInfo::nodeId, node -> node));
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /**
+     * Waits until every node is ready.
+     *
+     * @throws IOException if a node's process has ended, or after a timeout; the message names its log file
+     */
+    public void waitUntilReady(NodeProcesses processes, Consumer<String> progressListener) throws IOException {
+        for (NodeConfig node : config.nodes()) {
+            Polling.waitUntil(START_TIMEOUT, () -> findStoppedNode(processes).isPresent() || isReady(node.id()));
+            Optional<String> stoppedNodeId = findStoppedNode(processes);
+            if (stoppedNodeId.isPresent()) {
+                throw new IOException("Node %s stopped while starting. See %s"
+                        .formatted(stoppedNodeId.get(), processes.getLogFile(stoppedNodeId.get())));
+            }
+            if (!Polling.waitUntil(Duration.ofSeconds(30), () -> isReady(node.id()))) {
+                throw new IOException("Node %s is not ready after %d s. See %s"
+                        .formatted(node.id(), START_TIMEOUT.toSeconds(), processes.getLogFile(node.id())));
+            }
+            if (node.equals(config.getSiteNodes(node.site()).getLast())) {
+                progressListener.accept(node.site() + " is ready");
+            }
+        }
+        processes.archiveLoadedClasses();
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(OperatorClient::close);
+    }
+
+    private boolean isReady(String nodeId) {
+        return findNode(nodeId).filter(NodeInfo::isReady).isPresent();
+    }
+
+    private Optional<String> findStoppedNode(NodeProcesses processes) {
+        return clients.keySet().stream()
+                .filter(id -> processes.findProcess(id).isEmpty())
+                .findFirst();
+    }
+
+    private Optional<NodeInfo> findNode(String nodeId) {
+        try {
+            NodeInfo node = Objects.requireNonNull(clients.get(nodeId)).getNode();
+            if (!node.nodeId().equals(nodeId)) {
+                throw new InvalidInputException(
+                        "cluster.yaml: node %s answers at %s, the address of node %s; correct public_host or base_port"
+                                .formatted(node.nodeId(), config.getNode(nodeId).getOperatorUri(), nodeId));
+            }
+            return Optional.of(node);
+        } catch (ProblemException e) {
+            if (e.getProblem().status() < 500) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

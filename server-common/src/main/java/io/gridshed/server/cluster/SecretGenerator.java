@@ -1,0 +1,233 @@
+package io.gridshed.server.cluster;
+
+import com.google.common.net.InetAddresses;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.format.InvalidInputException;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Generates a cluster's secrets. Every file is readable by its owner alone. */
+public final class SecretGenerator {
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+    private static final Duration NODE_VALIDITY = Duration.ofDays(825);
+    /** Certificates are backdated, so that a node whose clock is behind accepts them. */
+    private static final Duration BACKDATING = Duration.ofDays(2);
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private SecretGenerator() {}
+
+    /** Writes the certificate authority, a certificate per node, the device, token and backup secrets, and the results key. */
+    public static void generateSecrets(ClusterSecrets secrets, ClusterConfig config, Instant now) throws IOException {
+        ClusterDirectory.createPrivateDirectories(secrets.directory());
+        try {
+            writeAuthority(secrets, "", now);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot generate the cluster's keys", e);
+        }
+        addResultsKey(secrets);
+        addRandomSecret(secrets.getDeviceSecretFile());
+        addRandomSecret(secrets.getTokenSecretFile());
+        addRandomSecret(secrets.getBackupSecretFile());
+        for (NodeConfig node : config.nodes()) {
+            issueNodeCertificate(secrets, node, now);
+        }
+    }
+
+    /** Replaces the key that signs results. Earlier public keys stay, for the versions that they signed. */
+    public static void addResultsKey(ClusterSecrets secrets) throws IOException {
+        try {
+            KeyPair keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+            appendSecret(
+                    secrets.getResultsPublicKeyFile(),
+                    formatPem("PUBLIC KEY", keyPair.getPublic().getEncoded()));
+            writePrivateKey(secrets.getResultsKeyFile(), keyPair.getPrivate());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot generate a results key", e);
+        }
+    }
+
+    /** Appends a new secret to {@code file}, which need not exist. */
+    public static void addRandomSecret(Path file) throws IOException {
+        byte[] secret = new byte[32];
+        RANDOM.nextBytes(secret);
+        appendSecret(file, HexFormat.of().formatHex(secret) + "\n");
+    }
+
+    /** Creates the authority that signs from now on. The present one stays trusted until it is retired. */
+    public static void addAuthority(ClusterSecrets secrets, Instant now) throws IOException {
+        Path file = secrets.getAuthorityCertificateFile();
+        if (KeyFiles.readCertificates(file).size() > 1) {
+            throw new InvalidInputException(file + " already has two authorities. Retire the previous one first.");
+        }
+        try {
+            writeAuthority(secrets, KeyFiles.readText(file) + "\n", now);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot generate an authority", e);
+        }
+    }
+
+    /** Stops trusting the previous authority. Refuses while a certificate of {@code nodes} depends on it. */
+    public static void retireAuthority(ClusterSecrets secrets, List<NodeConfig> nodes) throws IOException {
+        X509Certificate authority =
+                KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
+        for (NodeConfig node : nodes) {
+            Path file = secrets.getNodeCertificateFile(node.id());
+            if (!KeyFiles.readCertificates(file)
+                    .getFirst()
+                    .getIssuerX500Principal()
+                    .equals(authority.getSubjectX500Principal())) {
+                throw new InvalidInputException(
+                        file + " is signed by the previous authority. Run 'gridshed certificate issue' first.");
+            }
+        }
+        try {
+            writePem(secrets.getAuthorityCertificateFile(), "CERTIFICATE", authority.getEncoded());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot encode the authority's certificate", e);
+        }
+    }
+
+    /** Writes a new key and certificate for {@code node}, replacing any earlier ones. */
+    public static void issueNodeCertificate(ClusterSecrets secrets, NodeConfig node, Instant now) throws IOException {
+        PrivateKey authorityKey = KeyFiles.readPrivateKey(secrets.getAuthorityKeyFile(), KeyFiles.TLS_KEY_ALGORITHM);
+        X509Certificate authority =
+                KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
+        GeneralName[] hostNames = Stream.of(node.host(), node.publicHost(), "localhost", "127.0.0.1")
+                .distinct()
+                .map(host -> new GeneralName(
+                        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        try {
+            KeyPair keyPair = generateTlsKeyPair();
+            X509v3CertificateBuilder certificate = startCertificate(
+                            authority.getSubjectX500Principal(),
+                            new X500Principal("CN=" + node.id()),
+                            keyPair.getPublic(),
+                            now,
+                            NODE_VALIDITY)
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostNames));
+            writePrivateKey(secrets.getNodeKeyFile(node.id()), keyPair.getPrivate());
+            writeSecret(secrets.getNodeCertificateFile(node.id()), signCertificate(certificate, authorityKey));
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("Cannot issue a certificate for node=" + node.id(), e);
+        }
+    }
+
+    /** Durably replaces {@code file} with {@code text}, readable by its owner alone. */
+    public static void writeSecret(Path file, String text) throws IOException {
+        // A temporary file has owner-only permissions from its creation.
+        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "secret", ".tmp");
+        Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Each authority has its own name, so that a TLS library finds a certificate's issuer among several. */
+    private static void writeAuthority(ClusterSecrets secrets, String previousCertificates, Instant now)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        var name = new X500Principal(
+                "CN=Gridshed cluster authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
+        KeyPair authority = generateTlsKeyPair();
+        X509v3CertificateBuilder certificate = startCertificate(
+                        name, name, authority.getPublic(), now, AUTHORITY_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        writePrivateKey(secrets.getAuthorityKeyFile(), authority.getPrivate());
+        writeSecret(
+                secrets.getAuthorityCertificateFile(),
+                signCertificate(certificate, authority.getPrivate()) + previousCertificates);
+    }
+
+    private static X509v3CertificateBuilder startCertificate(
+            X500Principal issuer, X500Principal subject, PublicKey key, Instant now, Duration validity)
+            throws IOException, GeneralSecurityException {
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, RANDOM),
+                        Date.from(now.minus(BACKDATING)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        key)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+    }
+
+    private static KeyPair generateTlsKeyPair() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(KeyFiles.TLS_KEY_ALGORITHM);
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static String signCertificate(X509v3CertificateBuilder certificate, PrivateKey signingKey)
+            throws IOException, OperatorCreationException {
+        var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey);
+        return formatPem("CERTIFICATE", certificate.build(signer).getEncoded());
+    }
+
+    private static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+        writePem(file, "PRIVATE KEY", key.getEncoded());
+    }
+
+    private static void appendSecret(Path file, String text) throws IOException {
+        writeSecret(file, Files.exists(file) ? KeyFiles.readText(file) + "\n" + text : text);
+    }
+
+    private static void writePem(Path file, String type, byte[] content) throws IOException {
+        writeSecret(file, formatPem(type, content));
+    }
+
+    private static String formatPem(String type, byte[] content) throws IOException {
+        var text = new StringWriter();
+        try (var writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,65 @@
+package io.gridshed.server.http;
+
+import io.gridshed.client.auth.Permission;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.server.node.ConnectionBudget;
+import io.javalin.http.Context;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/** Applies a {@link ConnectionBudget} to the TLS connections of the HTTPS port. */
+final class HttpConnections implements Connection.Listener {
+    /** For the TLS handshake and the first request with a valid token. */
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** The rest of the budget is for creates, amends and cancels. */
+    private static final double UNRESERVED_FRACTION = 0.875;
+
+    private final ConnectionBudget<EndPoint> budget;
+
+    HttpConnections(TimeSource timeSource, Supplier<ConnectionBudget.Limits> limits) {
+        budget = new ConnectionBudget<>(limits, LOGIN_TIMEOUT, timeSource::getMonotonicNanos, EndPoint::close);
+    }
+
+    /** Repeats until {@code scheduler} stops. */
+    void scheduleChecks(Scheduler scheduler) {
+        scheduler.schedule(() -> scheduleChecks(scheduler), CHECK_INTERVAL);
+        budget.closeExcessConnections();
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+        budget.addConnection(connection.getEndPoint());
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        budget.removeConnection(connection.getEndPoint());
+    }
+
+    /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
+    void startRequest(Context exchange, Route route) {
+        if (!budget.tryActivate(
+                getSocketEndPoint(exchange),
+                route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION)) {
+            exchange.header("Connection", "close");
+        }
+    }
+
+    void finishRequest(Context exchange) {
+        budget.markIdle(getSocketEndPoint(exchange));
+    }
+
+    private static EndPoint getSocketEndPoint(Context exchange) {
+        Connection connection = ServletContextRequest.getServletContextRequest(exchange.req())
+                .getConnectionMetaData()
+                .getConnection();
+        return ((EndPoint.Wrapper) connection.getEndPoint()).unwrap();
+    }
+}

@@ -1,0 +1,303 @@
+package io.gridshed.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.google.common.io.ByteStreams;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Principal;
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.Problem;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.auth.Authenticator;
+import io.gridshed.server.auth.TokenAuthority;
+import io.gridshed.server.console.ConsoleFiles;
+import io.gridshed.server.node.ConnectionBudget;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** A node's HTTPS server. It authenticates and authorizes each request, and reports every error as a problem. */
+public final class HttpServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+    private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final long MIN_DISCARD_LIMIT_BYTES = 64 << 20;
+    private static final int ACCEPT_QUEUE_LENGTH = 1024;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Authenticator authenticator;
+    private final MeterRegistry metrics;
+    private final HttpConnections connections;
+    private final Javalin javalin;
+
+    private HttpServer(
+            NodeContext context,
+            Authenticator authenticator,
+            List<Route> routes,
+            Supplier<ConnectionBudget.Limits> connectionLimits) {
+        this.authenticator = authenticator;
+        metrics = context.metrics();
+        connections = new HttpConnections(context.timeSource(), connectionLimits);
+        javalin = Javalin.create(config -> {
+            config.startup.showJavalinBanner = false;
+            config.startup.showOldJavalinVersionWarning = false;
+            config.concurrency.useVirtualThreads = true;
+            config.http.prefer405over404 = true;
+            config.http.compressionStrategy = CompressionStrategy.NONE;
+            addTlsConnector(config, context);
+            config.jetty.modifyServer(jetty -> jetty.setErrorHandler(new ProtocolErrorHandler()));
+            config.jetty.modifyServletContextHandler(
+                    handler -> handler.addFilter(HttpServer::hideAsyncState, "/*", EnumSet.of(DispatcherType.REQUEST)));
+            config.routes.exception(Exception.class, HttpServer::sendProblem);
+            config.routes.exception(HttpResponseException.class, HttpServer::sendProblem);
+            for (Route route : routes) {
+                config.routes.addHttpHandler(
+                        HandlerType.findOrCreate(route.method()),
+                        route.path(),
+                        exchange -> serveRequest(route, exchange));
+            }
+        });
+    }
+
+    /**
+     * Serves {@code routes}, those of {@link NodeRoutes} and the console on the node's HTTPS port.
+     *
+     * @param logs the node's replicated logs by name; the node is ready when they all are
+     * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
+     */
+    public static HttpServer startServer(
+            NodeContext context,
+            Map<String, ReplicatedLog> logs,
+            Predicate<String> isTokenRevoked,
+            List<Route> routes) {
+        return startServer(
+                context,
+                logs,
+                isTokenRevoked,
+                routes,
+                () -> context.node().isCenter()
+                        ? ConnectionBudget.Limits.computeCenterLimits(ConnectionBudget.readOpenFileLimit())
+                        : ConnectionBudget.Limits.computeHttpsLimits(ConnectionBudget.readOpenFileLimit()));
+    }
+
+    static HttpServer startServer(
+            NodeContext context,
+            Map<String, ReplicatedLog> logs,
+            Predicate<String> isTokenRevoked,
+            List<Route> routes,
+            Supplier<ConnectionBudget.Limits> connectionLimits) {
+        var authority = new TokenAuthority(context.secrets().readTokenSecrets());
+        var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
+        var admission = new RequestAdmission();
+        List<Route> guardedRoutes = routes.stream()
+                .map(route -> requireCaughtUp(admission.limitRoute(route), logs))
+                .toList();
+        List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
+        allRoutes.addAll(ConsoleFiles.createRoutes());
+        var server = new HttpServer(context, authenticator, allRoutes, connectionLimits);
+        // Prometheus sees no increase in a series whose first sample is already 1.
+        allRoutes.forEach(route -> server.registerTimer(route, 500));
+        server.javalin.start();
+        server.connections.scheduleChecks(server.javalin.jettyServer().server().getScheduler());
+        return server;
+    }
+
+    @Override
+    public void close() {
+        javalin.stop();
+    }
+
+    /** Formats a response for a terminal: indented, with a final line break. */
+    static byte[] formatJson(Object value) throws JsonProcessingException {
+        return (JSON_WRITER.writeValueAsString(value) + "\n").getBytes(UTF_8);
+    }
+
+    /** Until its control state has caught up, a restarted node may not know that the caller's token was revoked. */
+    private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
+        ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
+        return route.withHandler((request, output) -> {
+            if (log != null && !log.getStatus().isReady()) {
+                throw ProblemType.UNAVAILABLE.createException(
+                        "This node has not caught up since its start; try another");
+            }
+            route.handler().handleRequest(request, output);
+        });
+    }
+
+    /** No handler is asynchronous, but Jetty reports an aborted response as such, and Javalin then logs an error. */
+    private static void hideAsyncState(ServletRequest request, ServletResponse response, FilterChain chain)
+            throws IOException, ServletException {
+        chain.doFilter(
+                new HttpServletRequestWrapper((HttpServletRequest) request) {
+                    @Override
+                    public boolean isAsyncStarted() {
+                        return false;
+                    }
+                },
+                response);
+    }
+
+    private void addTlsConnector(JavalinConfig config, NodeContext context) {
+        String nodeId = context.node().id();
+        var tls = new SslContextFactory.Server();
+        tls.setSslContext(KeyFiles.createServerContext(
+                context.secrets().getNodeCertificateFile(nodeId),
+                context.secrets().getNodeKeyFile(nodeId)));
+        InetSocketAddress address = context.node().getBindAddress(NodePort.HTTPS);
+        config.jetty.addConnector((server, http) -> {
+            // The node has one certificate, and the client checks its names.
+            http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+            var tlsFactory = new TlsConnectionFactory(tls);
+            tlsFactory.addBean(connections);
+            var connector = new ServerConnector(server, 1, 1, tlsFactory, new HttpConnectionFactory(http));
+            connector.setHost(address.getHostString());
+            connector.setPort(address.getPort());
+            connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
+            connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+            return connector;
+        });
+    }
+
+    private void serveRequest(Route route, Context exchange) {
+        Timer.Sample sample = Timer.start(metrics);
+        exchange.header("X-Content-Type-Options", "nosniff")
+                .header("Cache-Control", "no-store")
+                .header("Content-Security-Policy", ConsoleFiles.CONTENT_SECURITY_POLICY);
+        long maxDiscardedBytes = 0;
+        try {
+            var request = new Request(exchange, route, authorizeRequest(route, exchange));
+            connections.startRequest(exchange, route);
+            maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
+            checkQueryParameters(route, exchange);
+            exchange.contentType(route.responseContent().mediaType());
+            route.handler().handleRequest(request, exchange.res().getOutputStream());
+        } catch (IOException | RuntimeException e) {
+            discardBody(exchange, maxDiscardedBytes);
+            sendProblem(e, exchange);
+        }
+        connections.finishRequest(exchange);
+        sample.stop(registerTimer(route, exchange.statusCode()));
+    }
+
+    private Timer registerTimer(Route route, int statusCode) {
+        return metrics.timer(
+                "gridshed.http.requests",
+                "method",
+                route.method(),
+                "route",
+                route.path(),
+                "status",
+                Integer.toString(statusCode));
+    }
+
+    private @Nullable Principal authorizeRequest(Route route, Context exchange) {
+        Permission requiredPermission = route.requiredPermission();
+        if (requiredPermission == null) {
+            return null;
+        }
+        String header = exchange.header("Authorization");
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw ProblemType.UNAUTHENTICATED.createException("Send the header 'Authorization: Bearer TOKEN'");
+        }
+        Principal principal = authenticator
+                .authenticateToken(header.substring(BEARER_PREFIX.length()).strip())
+                .orElseThrow(() -> ProblemType.UNAUTHENTICATED.createException(
+                        "The token was not issued by this cluster, has expired or was revoked"));
+        if (!principal.role().hasPermission(requiredPermission)) {
+            throw ProblemType.FORBIDDEN.createException("%s %s requires one of roles=%s, but principal=%s has role=%s"
+                    .formatted(
+                            route.method(),
+                            route.path(),
+                            requiredPermission.listRoles(),
+                            principal.name(),
+                            principal.role()));
+        }
+        return principal;
+    }
+
+    private static void checkQueryParameters(Route route, Context exchange) {
+        for (String name : exchange.queryParamMap().keySet()) {
+            if (!route.queryParameters().containsKey(name)) {
+                throw new InvalidInputException("unknown query parameter '%s'; expected one of %s"
+                        .formatted(name, route.queryParameters().keySet()));
+            }
+        }
+    }
+
+    /** Closing a connection with unread data resets it, and a client that is still sending would lose the problem. */
+    private static void discardBody(Context exchange, long maxBytes) {
+        if (exchange.req().getContentLengthLong() > maxBytes) {
+            return;
+        }
+        try {
+            ByteStreams.exhaust(ByteStreams.limit(exchange.bodyInputStream(), maxBytes));
+        } catch (IOException e) {
+            LOG.debug("Cannot read the rest of {} {}", exchange.method(), exchange.path(), e);
+        }
+    }
+
+    private static void sendProblem(Exception failure, Context exchange) {
+        if (exchange.res().isCommitted()) {
+            // Without the final chunk, the client cannot take the truncated body for a complete one.
+            LOG.atLevel(failure instanceof EofException ? Level.DEBUG : Level.WARN)
+                    .log("Aborting the response to {} {}: {}", exchange.method(), exchange.path(), failure.toString());
+            ServletContextRequest.getServletContextRequest(exchange.req())
+                    .getServletChannel()
+                    .abort(failure);
+            return;
+        }
+        Problem problem = Problems.fromException(failure);
+        exchange.res().resetBuffer();
+        if (problem.hasType(ProblemType.UNAUTHENTICATED)) {
+            exchange.header("WWW-Authenticate", "Bearer");
+        }
+        if (problem.hasType(ProblemType.OVERLOADED)) {
+            exchange.header("Retry-After", "1");
+        }
+        exchange.status(problem.status()).contentType(Problem.MEDIA_TYPE);
+        try {
+            exchange.res().getOutputStream().write(formatJson(problem));
+        } catch (IOException e) {
+            LOG.debug("The client of {} {} has disconnected", exchange.method(), exchange.path(), e);
+        }
+    }
+}

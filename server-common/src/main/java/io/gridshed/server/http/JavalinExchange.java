@@ -1,0 +1,39 @@
+package io.gridshed.server.http;
+
+import io.javalin.http.Context;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An exchange of the HTTPS server. */
+record JavalinExchange(Context context) implements Exchange {
+    @Override
+    public @Nullable String findHeader(String name) {
+        return context.header(name);
+    }
+
+    @Override
+    public String getPathParameter(String name) {
+        return context.pathParam(name);
+    }
+
+    @Override
+    public List<String> getQueryParameters(String name) {
+        return context.queryParams(name);
+    }
+
+    @Override
+    public InputStream openBody(long maxBytes) {
+        return new LimitedBody(context.bodyInputStream(), context.req().getContentLengthLong(), maxBytes);
+    }
+
+    @Override
+    public void setResponseHeader(String name, String value) {
+        context.header(name, value);
+    }
+
+    @Override
+    public void setResponseStatus(int statusCode) {
+        context.status(statusCode);
+    }
+}

@@ -1,0 +1,73 @@
+package io.gridshed.server.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.ProblemType;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the previews, reads and exports that one node runs at once, so that they leave threads, connections and CPU time
+ * for changes. Changes, health checks and metrics are never queued here.
+ */
+final class RequestAdmission {
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Limit previews = new Limit("previews", 2, 32);
+    private final Limit reads = new Limit("reads", 128, 128);
+    private final Limit exports = new Limit("exports", 16, 32);
+
+    /** Returns {@code route} with a handler that waits for its turn, or fails with status 429. */
+    Route limitRoute(Route route) {
+        Limit limit = findLimit(route);
+        return limit == null ? route : route.withHandler(limit.wrapHandler(route.handler()));
+    }
+
+    private @Nullable Limit findLimit(Route route) {
+        Permission permission = route.requiredPermission();
+        if (permission == Permission.PREVIEW_EVENTS) {
+            return previews;
+        }
+        if (permission == null
+                || permission == Permission.READ_MONITORING
+                || !route.method().equals("GET")) {
+            return null;
+        }
+        return permission == Permission.READ_READINGS
+                        || !route.responseContent().mediaType().equals(MediaTypes.JSON)
+                ? exports
+                : reads;
+    }
+
+    private static final class Limit {
+        private final String name;
+        private final int maxRunningCount;
+        private final int maxQueuedCount;
+        private final Semaphore permits;
+
+        Limit(String name, int maxRunningCount, int maxQueuedCount) {
+            this.name = name;
+            this.maxRunningCount = maxRunningCount;
+            this.maxQueuedCount = maxQueuedCount;
+            permits = new Semaphore(maxRunningCount, /* fair= */ true);
+        }
+
+        Route.Handler wrapHandler(Route.Handler handler) {
+            return (request, output) -> {
+                if (permits.getQueueLength() >= maxQueuedCount
+                        || !Uninterruptibles.tryAcquireUninterruptibly(permits, QUEUE_TIMEOUT)) {
+                    throw ProblemType.OVERLOADED.createException(
+                            "This node is running its limit of %d %s. Retry in a second."
+                                    .formatted(maxRunningCount, name));
+                }
+                try {
+                    handler.handleRequest(request, output);
+                } finally {
+                    permits.release();
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.gridshed.server.node;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.RegionConfig;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.server.rpc.NodeChannels;
+import io.gridshed.server.rpc.RpcChannels;
+import io.gridshed.server.task.TaskRunner;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What every subsystem of one server process shares.
+ *
+ * @param dataDirectory holds all durable state of the node; each subsystem uses a subdirectory
+ * @param timeSource the host's clocks, which may step; region time is kept by the region's clock
+ */
+public record NodeContext(
+        ClusterConfig config,
+        NodeConfig node,
+        ClusterSecrets secrets,
+        Path dataDirectory,
+        TimeSource timeSource,
+        NodeChannels channels,
+        PrometheusMeterRegistry metrics,
+        NodeRuntime runtime)
+        implements AutoCloseable {
+
+    public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
+        return openContext(directory, nodeId, SystemTimeSource.INSTANCE);
+    }
+
+    public static NodeContext openContext(ClusterDirectory directory, String nodeId, TimeSource timeSource) {
+        ClusterConfig config = directory.readConfig();
+        NodeConfig node = config.getNode(nodeId);
+        ClusterSecrets secrets = directory.getSecrets();
+        var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        return new NodeContext(
+                config,
+                node,
+                secrets,
+                directory.getNodeDirectory(nodeId),
+                timeSource,
+                new RpcChannels(config, node, secrets, metrics),
+                metrics,
+                NodeRuntime.SYSTEM);
+    }
+
+    /** Creates the runner for a subsystem's background tasks. The subsystem closes it. */
+    public TaskRunner createTaskRunner() {
+        return new TaskRunner(runtime, metrics);
+    }
+
+    public ReplicatedLog startLog(LogKind kind, StateMachine stateMachine) {
+        return runtime.startLog(this, kind, stateMachine);
+    }
+
+    public LogOptions getLogOptions(LogKind kind) {
+        return kind.getOptions(config, node, secrets, dataDirectory);
+    }
+
+    /** Opens a new file in the data directory. It is deleted when it is closed or the process ends. */
+    public SeekableByteChannel openTemporaryFile() throws IOException {
+        return Files.newByteChannel(
+                Files.createDirectories(dataDirectory).resolve("temporary-" + UUID.randomUUID()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** Returns the region of a cell node. */
+    public RegionConfig getRegion() {
+        return config.getRegion(node.site());
+    }
+
+    /** Returns the other nodes of this node's site, voters or not. */
+    public List<NodeConfig> getPeers() {
+        return config.getSiteNodes(node.site()).stream()
+                .filter(peer -> !peer.id().equals(node.id()))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+        metrics.close();
+    }
+}

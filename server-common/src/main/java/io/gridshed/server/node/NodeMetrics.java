@@ -1,0 +1,47 @@
+package io.gridshed.server.node;
+
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.replication.LogStatus;
+import io.gridshed.replication.ReplicatedLog;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** The metrics that every node has: its logs, its certificates, its disk and its JVM. */
+public final class NodeMetrics {
+    private NodeMetrics() {}
+
+    /** @param logs by {@link LogKind#getLogName} */
+    public static void registerMetrics(NodeContext context, Map<String, ReplicatedLog> logs) {
+        MeterRegistry metrics = context.metrics();
+        Map<String, ToDoubleFunction<LogStatus>> gauges = Map.of(
+                "gridshed.log.ready", status -> status.isReady() && status.leaderId() != null ? 1 : 0,
+                "gridshed.log.leader", status -> status.isLeader() ? 1 : 0,
+                "gridshed.log.term", status -> (double) status.term(),
+                "gridshed.log.applied.index", status -> (double) status.appliedIndex());
+        logs.forEach((logName, log) ->
+                gauges.forEach((name, getValue) -> Gauge.builder(name, () -> getValue.applyAsDouble(log.getStatus()))
+                        .tags("site", context.node().site(), "log", logName)
+                        .register(metrics)));
+        long expirySeconds = KeyFiles.readCertificates(
+                        context.secrets().getNodeCertificateFile(context.node().id()))
+                .getFirst()
+                .getNotAfter()
+                .toInstant()
+                .getEpochSecond();
+        Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", () -> expirySeconds)
+                .description("When the certificate that this process loaded expires")
+                .register(metrics);
+        new DiskSpaceMetrics(context.dataDirectory().toFile()).bindTo(metrics);
+        new JvmMemoryMetrics().bindTo(metrics);
+        new ProcessorMetrics().bindTo(metrics);
+        new FileDescriptorMetrics().bindTo(metrics);
+        new UptimeMetrics().bindTo(metrics);
+    }
+}

@@ -1,0 +1,25 @@
+package io.gridshed.server.node;
+
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.task.TaskThreads;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The threads, randomness and replicated logs of a node, which the deterministic simulation replaces. */
+public interface NodeRuntime extends TaskThreads {
+    NodeRuntime SYSTEM = new SystemRuntime();
+
+    /** Returns a thread-safe generator, whose values cannot be predicted outside a simulation. */
+    RandomGenerator getRandom();
+
+    /** See {@link RaftLog#startLog}. */
+    ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
+
+    /** Returns whether tasks that only load and compile classes are useful. */
+    boolean shouldWarmUp();
+
+    /** Returns the result of {@code computation}, which may wait for a thread pool but not for the network or a log. */
+    <T> T runComputation(Supplier<T> computation);
+}

@@ -1,0 +1,49 @@
+package io.gridshed.server.node;
+
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.task.TimedWaiter;
+import java.security.SecureRandom;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The runtime of a real node. */
+final class SystemRuntime implements NodeRuntime {
+    private final SecureRandom random = new SecureRandom();
+
+    /** Platform threads are preempted, so requests that occupy every carrier of virtual threads delay no task. */
+    @Override
+    public ThreadFactory getThreadFactory() {
+        return Thread.ofPlatform()
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure))
+                .factory();
+    }
+
+    @Override
+    public TimedWaiter getWaiter() {
+        return TimedWaiter.SYSTEM;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
+        return RaftLog.startLog(context.getLogOptions(kind), stateMachine);
+    }
+
+    @Override
+    public boolean shouldWarmUp() {
+        return true;
+    }
+
+    @Override
+    public <T> T runComputation(Supplier<T> computation) {
+        return computation.get();
+    }
+}

@@ -1,0 +1,282 @@
+package io.gridshed.server.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import io.gridshed.client.operator.ClusterHealth;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.EventAlarm;
+import io.gridshed.client.operator.EventState;
+import io.gridshed.client.operator.Exemption;
+import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.client.operator.RoundStatus;
+import io.gridshed.client.operator.Scope;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.server.region.proto.DeviceCommand;
+import io.gridshed.server.region.proto.DeviceCurtailment;
+import io.gridshed.server.region.proto.RegionDeviceStatus;
+import io.gridshed.server.region.proto.RegionStatus;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a region's messages and the operator API's records, for the center and the region's own API. */
+public final class RegionViews {
+    private static final double WATTS_PER_MW = 1e6;
+    private static final double NORMAL_QUANTILE_95 = 1.96;
+    private static final int MAX_LISTED_ID_COUNT = 100;
+
+    private RegionViews() {}
+
+    public static double toMegawatts(long watts) {
+        return watts / WATTS_PER_MW;
+    }
+
+    /** Rounds to a watt. */
+    public static double toMegawatts(double watts) {
+        return toMegawatts(Math.round(watts));
+    }
+
+    public static long toWatts(double megawatts) {
+        return Math.round(megawatts * WATTS_PER_MW);
+    }
+
+    public static RegionEventStatus describeEvent(
+            String region, io.gridshed.server.region.proto.RegionEventStatus status) {
+        EventSpec spec = status.getSpec();
+        RoundMeasurement measurement = status.getLastRound().getMeasurement();
+        // Rounds stop with the event, so the last measurement describes the present only while the event runs.
+        boolean isLive = status.hasLastRound() && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING;
+        // An exemption can release most devices between two rounds. The shed is then unknown until the next round.
+        boolean isShedCurrent = isLive
+                && 2L * status.getAssignedCount() >= status.getLastRound().getAssignedCount();
+        return new RegionEventStatus(
+                region,
+                getState(spec, status.getRegionTimeMillis()),
+                status.getIsCancelledLocally(),
+                spec.getRevision(),
+                toMegawatts(spec.getTargetWatts()),
+                isShedCurrent ? getShedMw(measurement) : null,
+                isShedCurrent ? getMarginMw(measurement) : null,
+                isLive ? toMegawatts(measurement.getCapacityWatts()) : null,
+                isShedCurrent && measurement.hasShedWatts() ? toMegawatts(measurement.getEstimatedWatts()) : null,
+                isShedCurrent && measurement.hasShedWatts() ? toMegawatts(measurement.getSettlingWatts()) : null,
+                isLive ? toMegawatts(measurement.getShortfallWatts()) : 0,
+                isLive ? toMegawatts(measurement.getCommandedWatts()) : null,
+                isLive ? toMegawatts(measurement.getCommandLimitWatts()) : null,
+                isLive ? EventAlarm.listAlarms(measurement) : List.of(),
+                status.getSelectedCount(),
+                status.getAssignedCount(),
+                status.getAssignedHomeCount(),
+                status.getConfirmedCount(),
+                status.getCurtailedCount(),
+                status.getOptedOutCount(),
+                status.getUnconfirmedReleaseCount(),
+                status.getRoundsList().stream().map(RegionViews::describeRound).toList());
+    }
+
+    /** Returns the state of a cell that answers, taking it to be the registered one. */
+    public static ClusterHealth.RegionState classifyCell(RegionStatus status) {
+        if (status.getEpoch() == 0) {
+            return ClusterHealth.RegionState.STARTING;
+        }
+        return status.getIsRebuilding() ? ClusterHealth.RegionState.REBUILDING : ClusterHealth.RegionState.READY;
+    }
+
+    public static EventState getState(EventSpec spec, long nowMillis) {
+        return spec.getIsCancelled()
+                ? EventState.CANCELLED
+                : EventState.computeState(
+                        nowMillis,
+                        spec.getStartMillis(),
+                        spec.getEndMillis(),
+                        spec.getEndMillis() + spec.getRestoreWindowMillis());
+    }
+
+    public static Scope describeScope(List<String> regions, EventScope scope) {
+        return new Scope(
+                nullIfEmpty(regions),
+                nullIfEmpty(scope.getSubstationsList()),
+                nullIfEmpty(scope.getFeedersList()),
+                nullIfEmpty(scope.getDeviceTypesList().stream()
+                        .map(DeviceType.ALL::get)
+                        .toList()));
+    }
+
+    /** Describes a device as its region sees it. */
+    public static DeviceDetails describeDevice(String region, RegionDeviceStatus status) {
+        return describeDevice(
+                status.getDevice(),
+                region,
+                status.getIsOwned() ? DeviceDetails.Enrollment.ENROLLED : DeviceDetails.Enrollment.REMOVED,
+                status.getDestinationRegion(),
+                status);
+    }
+
+    public static DeviceDetails describeDevice(
+            DeviceRecord device,
+            String region,
+            DeviceDetails.Enrollment enrollment,
+            String destinationRegion,
+            @Nullable RegionDeviceStatus status) {
+        MeterRange meterRange = MeterRange.fromRecord(device);
+        return new DeviceDetails(
+                device.getDeviceId(),
+                region,
+                enrollment,
+                Strings.emptyToNull(destinationRegion),
+                DeviceType.ALL.get(device.getDeviceType()),
+                device.getRatedWatts() / 1e3,
+                MeteringKind.ALL.get(device.getMeteringKind()),
+                device.getRefreshSeconds(),
+                meterRange.minimumWatts() / 1e3,
+                meterRange.maximumWatts() / 1e3,
+                Strings.emptyToNull(device.getHomeId()),
+                Strings.emptyToNull(device.getSubstation()),
+                Strings.emptyToNull(device.getFeeder()),
+                Strings.emptyToNull(device.getProgram()),
+                device.getComfortMinimumTenths() == 0 ? null : device.getComfortMinimumTenths() / 10.0,
+                device.getComfortMaximumTenths() == 0 ? null : device.getComfortMaximumTenths() / 10.0,
+                device.getKeyGeneration(),
+                status == null ? null : describeLiveState(status));
+    }
+
+    /** @param origin the center's record, or null for a restriction as a region knows it */
+    public static Exemption describeRestriction(
+            Restriction restriction, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
+        boolean hasIds = restriction.getDeviceIdsCount() + restriction.getHomeIdsCount() > 0;
+        return new Exemption(
+                restriction.getRestrictionId(),
+                restriction.getKind() == RestrictionKind.RESTRICTION_KIND_OPT_OUT
+                        ? ExemptionKind.OPT_OUT
+                        : ExemptionKind.EXEMPTION,
+                Strings.emptyToNull(restriction.getReason()),
+                toInstant(restriction.getEndMillis()),
+                Strings.emptyToNull(restriction.getEventId()),
+                hasIds ? restriction.getDeviceIdsCount() : null,
+                nullIfEmpty(restriction.getDeviceIdsList().stream()
+                        .limit(MAX_LISTED_ID_COUNT)
+                        .toList()),
+                hasIds ? restriction.getHomeIdsCount() : null,
+                nullIfEmpty(restriction.getHomeIdsList().stream()
+                        .limit(MAX_LISTED_ID_COUNT)
+                        .toList()),
+                origin == null ? null : origin.getPrincipal(),
+                origin == null ? null : origin.getSite(),
+                origin == null ? null : toInstant(origin.getCreatedMillis()),
+                nullIfEmpty(pendingRegions));
+    }
+
+    /** The identifier follows from {@code site} and {@code requestId}. */
+    public static Restriction createRestriction(String site, String requestId, ExemptionRequest request) {
+        return Restriction.newBuilder()
+                .setRestrictionId(deriveId("x-", site + " " + requestId))
+                .setKind(
+                        request.kind() == ExemptionKind.OPT_OUT
+                                ? RestrictionKind.RESTRICTION_KIND_OPT_OUT
+                                : RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                .addAllDeviceIds(request.deviceIds())
+                .addAllHomeIds(request.homeIds())
+                .setReason(Strings.nullToEmpty(request.reason()))
+                .setEndMillis(toEpochMillis(request.until()))
+                .setEventId(Strings.nullToEmpty(request.eventId()))
+                .build();
+    }
+
+    /** Returns {@code prefix} and 64 bits of the SHA-256 of {@code requestId}. */
+    public static String deriveId(String prefix, String requestId) {
+        return prefix + Hashing.sha256().hashString(requestId, UTF_8).toString().substring(0, 16);
+    }
+
+    /** Maps 0, which messages use for "none", to null. */
+    public static @Nullable Instant toInstant(long epochMillis) {
+        return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis);
+    }
+
+    public static long toEpochMillis(@Nullable Instant time) {
+        return time == null ? 0 : time.toEpochMilli();
+    }
+
+    private static DeviceDetails.Live describeLiveState(RegionDeviceStatus status) {
+        return new DeviceDetails.Live(
+                status.getEpoch(),
+                status.getIndex(),
+                status.getIsCurtailment(),
+                Strings.emptyToNull(status.getEventId()),
+                toInstant(status.getExpiresAtMillis()),
+                status.getIsConfirmed(),
+                toInstant(status.getLastHeardMillis()),
+                status.hasPowerWatts() ? status.getPowerWatts() / 1e3 : null,
+                status.getIsOptedOutLocally(),
+                status.getRestrictionsList().stream()
+                        .map(restriction -> describeRestriction(restriction, null, List.of()))
+                        .toList(),
+                status.getSeasonEventCount(),
+                status.getCommandsList().stream()
+                        .map(RegionViews::describeCommand)
+                        .toList(),
+                status.getFormerRegionsList(),
+                status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null);
+    }
+
+    private static DeviceDetails.Curtailment describeCurtailment(DeviceCurtailment curtailment) {
+        return new DeviceDetails.Curtailment(
+                DeviceDetails.Phase.valueOf(curtailment.getPhase().name().substring("PHASE_".length())),
+                curtailment.getEventId(),
+                curtailment.getAction(),
+                Instant.ofEpochMilli(curtailment.getEndMillis()));
+    }
+
+    private static DeviceDetails.Command describeCommand(DeviceCommand command) {
+        return new DeviceDetails.Command(
+                command.getEpoch(),
+                command.getIndex(),
+                Instant.ofEpochMilli(command.getTimeMillis()),
+                Instant.ofEpochMilli(Math.max(command.getTimeMillis(), command.getNotBeforeMillis())),
+                command.getEventId(),
+                command.getIsCurtailment(),
+                AssignmentChange.formatCause(command.getCause()));
+    }
+
+    private static RoundStatus describeRound(io.gridshed.server.region.proto.RoundStatus round) {
+        return new RoundStatus(
+                round.getRoundNumber(),
+                Instant.ofEpochMilli(round.getTimeMillis()),
+                round.getEventRevision(),
+                round.getEpoch(),
+                round.getLogIndex(),
+                toMegawatts(round.getMeasurement().getTargetWatts()),
+                getShedMw(round.getMeasurement()),
+                getMarginMw(round.getMeasurement()),
+                round.getAddedCount(),
+                round.getReleasedCount());
+    }
+
+    private static @Nullable Double getShedMw(RoundMeasurement measurement) {
+        return measurement.hasShedWatts() ? toMegawatts(measurement.getShedWatts()) : null;
+    }
+
+    private static @Nullable Double getMarginMw(RoundMeasurement measurement) {
+        return measurement.hasShedWatts()
+                ? toMegawatts(NORMAL_QUANTILE_95 * measurement.getStandardErrorWatts())
+                : null;
+    }
+
+    private static <T> @Nullable List<T> nullIfEmpty(List<T> values) {
+        return values.isEmpty() ? null : values;
+    }
+}

@@ -1,0 +1,29 @@
+package io.gridshed.server.registry;
+
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.Exemption;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One site's devices and exemptions. Every method observes all acknowledged changes, and may block. */
+public interface RegistryReader {
+    /** Throws a problem with status 404 if the site does not know the device. */
+    DeviceDetails getDevice(String deviceId);
+
+    /** Returns the identifiers of the home's enrolled devices. */
+    List<String> listHomeDeviceIds(String homeId);
+
+    /** Streams the enrolled devices in the order of their indexes, from {@code startIndex} on. */
+    Stream<EnrolledDevice> streamDevices(int startIndex);
+
+    /** Lists those of the exemptions in force whose restriction satisfies {@code filter}. */
+    Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter);
+
+    /** A device with its index at this site. */
+    record EnrolledDevice(int index, String region, DeviceRecord record) {}
+}

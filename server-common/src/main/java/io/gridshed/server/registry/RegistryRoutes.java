@@ -1,0 +1,167 @@
+package io.gridshed.server.registry;
+
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.auth.Role;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.DeviceDetails;
+import io.gridshed.client.operator.Exemption;
+import io.gridshed.client.operator.HomeDetails;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.http.SearchText;
+import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The routes that read devices, homes and exemptions. They remove what the caller's role may not read. */
+public final class RegistryRoutes {
+    /** Each device takes a call to its region. A larger group is a placeholder in the {@code home_id} column. */
+    private static final int MAX_HOME_DEVICE_COUNT = 1000;
+
+    private static final int MAX_CONCURRENT_LOOKUP_COUNT = 32;
+
+    private final RegistryReader registry;
+
+    private RegistryRoutes(RegistryReader registry) {
+        this.registry = registry;
+    }
+
+    public static List<Route> createRoutes(RegistryReader registry) {
+        var routes = new RegistryRoutes(registry);
+        return List.of(
+                defineDeviceList("/v1/devices", "List the enrolled devices, without their live state")
+                        .respondWithPage(DeviceDetails.class, routes::listDevices),
+                defineDeviceList("/v1/device-exports", "Export the enrolled devices as a device file")
+                        .respondWithStream(
+                                MediaTypes.CSV,
+                                (request, output) ->
+                                        DeviceFileWriter.writeDevices(routes.streamDevices(request, 0), output)),
+                Route.defineRoute(
+                                "GET",
+                                "/v1/devices/{device_id}",
+                                Permission.READ_DEVICES,
+                                "Read a device with its live state and commands")
+                        .respondWithJson(
+                                DeviceDetails.class,
+                                request -> registry.getDevice(request.getPathParameter("device_id"))
+                                        .redactFor(request.getPrincipal().role())),
+                Route.defineRoute(
+                                "GET",
+                                "/v1/homes/{home_id}",
+                                Permission.READ_DEVICES,
+                                "Read a home with its devices and exemptions")
+                        .respondWithJson(HomeDetails.class, routes::getHome),
+                Route.defineRoute(
+                                "GET",
+                                "/v1/exemptions",
+                                Permission.READ_EXEMPTIONS,
+                                "List the exemptions and opt-outs in force")
+                        .addQueryParameter(
+                                SearchText.PARAMETER,
+                                "Part of an exemption's, home's, device's or event's identifier, or of a reason.")
+                        .respondWithPage(Exemption.class, routes::listExemptions));
+    }
+
+    private static Route.Builder defineDeviceList(String path, String summary) {
+        return Route.defineRoute("GET", path, Permission.READ_DEVICES, summary)
+                .addQueryParameter("region", "Only the devices of this region.")
+                .addQueryParameter("substation", "Only the devices of this substation.")
+                .addQueryParameter("feeder", "Only the devices of this feeder.")
+                .addQueryParameter(SearchText.PARAMETER, "Part of a device_id or home_id, in any letter case.");
+    }
+
+    private Page<DeviceDetails> listDevices(Request request) {
+        PageRequest page = request.getPageRequest();
+        return Page.collectPage(
+                streamDevices(request, Ints.saturatedCast(page.getNumericCursor(0))),
+                page.limit(),
+                device -> Integer.toString(device.index() + 1),
+                device -> RegionViews.describeDevice(
+                        device.record(), device.region(), DeviceDetails.Enrollment.ENROLLED, "", null));
+    }
+
+    private Stream<EnrolledDevice> streamDevices(Request request, int startIndex) {
+        Predicate<String> isInRegion = createFilter(request, "region");
+        Predicate<String> isInSubstation = createFilter(request, "substation");
+        Predicate<String> isOnFeeder = createFilter(request, "feeder");
+        SearchText search = SearchText.fromRequest(request);
+        return registry.streamDevices(startIndex)
+                .filter(device -> isInRegion.test(device.region())
+                        && isInSubstation.test(device.record().getSubstation())
+                        && isOnFeeder.test(device.record().getFeeder())
+                        && search.matchesAny(Stream.of(
+                                device.record().getDeviceId(), device.record().getHomeId())));
+    }
+
+    private static Predicate<String> createFilter(Request request, String parameter) {
+        List<String> names = request.getQueryParameters(parameter).stream()
+                .map(Checks::normalizeName)
+                .toList();
+        return name -> names.isEmpty() || names.contains(name);
+    }
+
+    private HomeDetails getHome(Request request) {
+        String homeId = Checks.normalizeName(request.getPathParameter("home_id"));
+        Role role = request.getPrincipal().role();
+        List<String> deviceIds = registry.listHomeDeviceIds(homeId);
+        Checks.checkInput(
+                deviceIds.size() <= MAX_HOME_DEVICE_COUNT,
+                "home_id=%s has more than %d devices; list them with 'device list --search'"
+                        .formatted(homeId, MAX_HOME_DEVICE_COUNT));
+        List<DeviceDetails> devices = deviceIds.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOOKUP_COUNT, registry::getDevice))
+                .map(device -> device.redactFor(role))
+                .toList();
+        List<Exemption> exemptions =
+                role.hasPermission(Permission.READ_EXEMPTIONS) ? listHomeExemptions(homeId, devices, role) : null;
+        if (devices.isEmpty() && (exemptions == null || exemptions.isEmpty())) {
+            throw ProblemType.NOT_FOUND.createException("Unknown home_id: " + homeId);
+        }
+        return new HomeDetails(homeId, devices, exemptions);
+    }
+
+    /** Includes the exemptions that a region has yet to receive, and those that a device has from a former home. */
+    private List<Exemption> listHomeExemptions(String homeId, List<DeviceDetails> devices, Role role) {
+        Set<String> deviceIds = new HashSet<>();
+        Set<String> exemptionIds = new HashSet<>();
+        for (DeviceDetails device : devices) {
+            deviceIds.add(device.deviceId());
+            Optional.ofNullable(device.live())
+                    .map(DeviceDetails.Live::exemptions)
+                    .orElse(List.of())
+                    .forEach(exemption -> exemptionIds.add(exemption.exemptionId()));
+        }
+        Page<Exemption> page = registry.listExemptions(
+                new PageRequest(null, Integer.MAX_VALUE),
+                restriction -> exemptionIds.contains(restriction.getRestrictionId())
+                        || restriction.getHomeIdsList().contains(homeId)
+                        || restriction.getDeviceIdsList().stream().anyMatch(deviceIds::contains));
+        return Exemption.redactAll(page.items(), role);
+    }
+
+    private Page<Exemption> listExemptions(Request request) {
+        Role role = request.getPrincipal().role();
+        SearchText search = SearchText.fromRequest(request);
+        Page<Exemption> page = registry.listExemptions(
+                request.getPageRequest(),
+                restriction -> search.matchesAny(Streams.concat(
+                        Stream.of(
+                                restriction.getRestrictionId(),
+                                restriction.getEventId(),
+                                role.hasPermission(Permission.READ_EXEMPTION_REASONS) ? restriction.getReason() : ""),
+                        restriction.getHomeIdsList().stream(),
+                        restriction.getDeviceIdsList().stream())));
+        return new Page<>(Exemption.redactAll(page.items(), role), page.nextCursor());
+    }
+}

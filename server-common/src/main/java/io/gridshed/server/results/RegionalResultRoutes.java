@@ -1,0 +1,164 @@
+package io.gridshed.server.results;
+
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.results.ResultPaths;
+import io.gridshed.client.results.ResultRequest;
+import io.gridshed.client.results.ResultResponses;
+import io.gridshed.core.results.DeviceProof;
+import io.gridshed.server.http.Request;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.results.proto.PageView;
+import io.gridshed.server.results.proto.ProofRequest;
+import io.gridshed.server.results.proto.ReadPageRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+
+/** The routes for one region's versions. The center serves them for every region, and a region for itself. */
+public final class RegionalResultRoutes {
+
+    private static final int PRECEDING_VERSION = -1;
+
+    private final Function<String, RegionResultsClient> regionClients;
+
+    private final ListedHashes listedHashes;
+
+    /** The regional versions that the center has signed for. A rebuilt cell may have lost them. */
+    @FunctionalInterface
+    public interface ListedHashes {
+        /** Returns the manifest hash of a listed version, or an empty string. */
+        String findHash(String eventId, String region, int version);
+    }
+
+    private RegionalResultRoutes(Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
+        this.regionClients = regionClients;
+        this.listedHashes = listedHashes;
+    }
+
+    /** @param regionClients returns a region's client, or throws if this node does not serve the region */
+    public static List<Route> createRoutes(
+            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
+        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes);
+        return List.of(
+                Route.defineRoute(
+                                "GET",
+                                ResultPaths.VERSIONS_PATH,
+                                Permission.READ_EVENTS,
+                                "List a region's result versions of an event")
+                        .respondWithJson(ResultResponses.RegionalVersions.class, routes::listVersions),
+                Route.defineRoute(
+                                "POST",
+                                ResultPaths.VERSIONS_PATH,
+                                Permission.REQUEST_RESULTS,
+                                "Bring one region's result up to date")
+                        .acceptJson(ResultRequest.class)
+                        .respondWithJson(ResultResponses.RegionalVersions.class, routes::requestVersion),
+                relayJson(
+                        Route.defineRoute(
+                                        "GET",
+                                        ResultPaths.ROWS_PATH,
+                                        Permission.READ_READINGS,
+                                        "Read a page of result rows")
+                                .addQueryParameter("treated_only", "Leave out the control group."),
+                        ResultResponses.Rows.class,
+                        routes::readRows),
+                relayJson(
+                        Route.defineRoute(
+                                "GET",
+                                ResultPaths.EVIDENCE_PATH,
+                                Permission.READ_READINGS,
+                                "Read a page of rows with their readings"),
+                        ResultResponses.Evidence.class,
+                        request -> routes.readPage(request, PageView.PAGE_VIEW_EVIDENCE, 0)),
+                relayJson(
+                        Route.defineRoute(
+                                        "GET",
+                                        ResultPaths.CHANGES_PATH,
+                                        Permission.READ_READINGS,
+                                        "List the devices of a page that changed")
+                                .addQueryParameter(
+                                        "base_version", "The version to compare with; by default the preceding one."),
+                        ResultResponses.Changes.class,
+                        routes::readChanges),
+                relayJson(
+                        Route.defineRoute(
+                                        "GET",
+                                        ResultPaths.PROOF_PATH,
+                                        Permission.READ_READINGS,
+                                        "Read the proof of one device's row")
+                                .addQueryParameter("device_id", "The device. Required."),
+                        DeviceProof.class,
+                        routes::readProof));
+    }
+
+    private static Route relayJson(Route.Builder route, Class<?> responseType, Function<Request, byte[]> readJson) {
+        return route.respondWith(
+                new Route.Content(MediaTypes.JSON, responseType),
+                (request, output) -> output.write(readJson.apply(request)));
+    }
+
+    private ResultResponses.RegionalVersions listVersions(Request request) {
+        return new ResultResponses.RegionalVersions(getClient(request).listVersions(getEventId(request)));
+    }
+
+    private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
+        getClient(request)
+                .requestVersion(VersionRequests.createRequest(
+                        request.readJson(ResultRequest.class), getEventId(request), request.getPrincipal()));
+        return listVersions(request);
+    }
+
+    private byte[] readRows(Request request) {
+        boolean isTreatedOnly = request.getBooleanQueryParameter("treated_only");
+        return readPage(request, isTreatedOnly ? PageView.PAGE_VIEW_TREATED_ROWS : PageView.PAGE_VIEW_ROWS, 0);
+    }
+
+    private byte[] readChanges(Request request) {
+        int baseVersion = request.findIntegerQueryParameter("base_version", 0, getVersion(request))
+                .map(Long::intValue)
+                .orElse(PRECEDING_VERSION);
+        return readPage(request, PageView.PAGE_VIEW_CHANGES, baseVersion);
+    }
+
+    private byte[] readPage(Request request, PageView view, int baseVersion) {
+        return getClient(request)
+                .readPageJson(ReadPageRequest.newBuilder()
+                        .setEventId(getEventId(request))
+                        .setVersion(getVersion(request))
+                        .setPageIndex((int) request.getIntegerPathParameter("page", 0, Integer.MAX_VALUE))
+                        .setView(view)
+                        .setBaseVersion(baseVersion)
+                        .setExpectedHash(findListedHash(request))
+                        .build());
+    }
+
+    private byte[] readProof(Request request) {
+        String deviceId = request.findQueryParameter("device_id")
+                .orElseThrow(() -> new InvalidInputException("device_id is required"));
+        return getClient(request)
+                .readProofJson(ProofRequest.newBuilder()
+                        .setEventId(getEventId(request))
+                        .setVersion(getVersion(request))
+                        .setDeviceId(deviceId)
+                        .setExpectedHash(findListedHash(request))
+                        .build());
+    }
+
+    private String findListedHash(Request request) {
+        return listedHashes.findHash(getEventId(request), request.getPathParameter("region"), getVersion(request));
+    }
+
+    private RegionResultsClient getClient(Request request) {
+        return regionClients.apply(request.getPathParameter("region"));
+    }
+
+    private static String getEventId(Request request) {
+        return request.getPathParameter("event_id");
+    }
+
+    private static int getVersion(Request request) {
+        return (int) request.getIntegerPathParameter("version", 1, Integer.MAX_VALUE);
+    }
+}

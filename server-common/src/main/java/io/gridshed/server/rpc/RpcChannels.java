@@ -1,0 +1,97 @@
+package io.gridshed.server.rpc;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.task.TaskRunner;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** One node's gRPC channels to the others. A channel is opened on first use and then kept connected. */
+public final class RpcChannels implements NodeChannels {
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(500);
+
+    private final ClusterConfig config;
+    private final ChannelCredentials credentials;
+    private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+    private final Map<String, SiteClient> siteClients = new ConcurrentHashMap<>();
+    private final TaskRunner tasks;
+
+    public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
+        this.config = config;
+        try {
+            credentials = TlsChannelCredentials.newBuilder()
+                    .keyManager(
+                            secrets.getNodeCertificateFile(localNode.id()).toFile(),
+                            secrets.getNodeKeyFile(localNode.id()).toFile())
+                    .trustManager(secrets.getAuthorityCertificateFile().toFile())
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the TLS files of node=" + localNode.id(), e);
+        }
+        tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
+        tasks.repeatTask("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectChannels);
+    }
+
+    @Override
+    public Channel getChannel(String nodeId) {
+        return channels.computeIfAbsent(nodeId, id -> openChannel(config.getNode(id)));
+    }
+
+    @Override
+    public Channel getChannel(String nodeId, Duration timeout) {
+        return SiteClient.applyDeadline(getChannel(nodeId), Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    @Override
+    public SiteClient getSiteClient(String site) {
+        return siteClients.computeIfAbsent(
+                site,
+                name -> new SiteClient(
+                        name,
+                        config.getVoters(name).stream()
+                                .map(node -> getChannel(node.id()))
+                                .toList()));
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+
+    private ManagedChannel openChannel(NodeConfig node) {
+        return NettyChannelBuilder.forAddress(node.host(), node.getPort(NodePort.RPC), credentials)
+                .proxyDetector(_ -> null)
+                .disableServiceConfigLookUp()
+                .disableRetry()
+                .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
+                .keepAliveTime(10, TimeUnit.SECONDS)
+                .keepAliveTimeout(5, TimeUnit.SECONDS)
+                .keepAliveWithoutCalls(true)
+                .build();
+    }
+
+    /** Overrides gRPC's reconnect backoff, which grows to 2 minutes and would delay a cancel after a partition. */
+    private void reconnectChannels() {
+        for (ManagedChannel channel : channels.values()) {
+            if (channel.getState(/* requestConnection= */ true) == ConnectivityState.TRANSIENT_FAILURE) {
+                channel.resetConnectBackoff();
+            }
+        }
+    }
+}

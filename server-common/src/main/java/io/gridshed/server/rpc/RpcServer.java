@@ -1,0 +1,55 @@
+package io.gridshed.server.rpc;
+
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's gRPC server. It accepts only peers with a certificate of the cluster's authority. Each call runs on a
+ * virtual thread, so handlers may block.
+ */
+public final class RpcServer implements AutoCloseable {
+    static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+    private final Server server;
+    private final ExecutorService executor;
+
+    private RpcServer(Server server, ExecutorService executor) {
+        this.server = server;
+        this.executor = executor;
+    }
+
+    public static RpcServer startServer(
+            NodeConfig node, ClusterSecrets secrets, List<? extends BindableService> services) throws IOException {
+        var credentials = TlsServerCredentials.newBuilder()
+                .keyManager(
+                        secrets.getNodeCertificateFile(node.id()).toFile(),
+                        secrets.getNodeKeyFile(node.id()).toFile())
+                .trustManager(secrets.getAuthorityCertificateFile().toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                .build();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        var builder = NettyServerBuilder.forAddress(node.getBindAddress(NodePort.RPC), credentials)
+                .executor(executor)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true);
+        services.forEach(builder::addService);
+        return new RpcServer(builder.build().start(), executor);
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+        executor.shutdownNow();
+    }
+}

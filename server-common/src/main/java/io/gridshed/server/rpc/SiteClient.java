@@ -1,0 +1,139 @@
+package io.gridshed.server.rpc;
+
+import com.google.common.base.Throwables;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.Deadline;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Calls whichever node of a site answers. A call goes to the node that answered last; it is repeated on the next node
+ * when that one is unavailable, and also sent there when no answer comes within the hedge delay. Requests must
+ * therefore be idempotent.
+ */
+public final class SiteClient implements SiteCaller {
+    private static final Executor EXECUTOR =
+            task -> Thread.ofVirtual().name("site-call").start(task);
+    private static final Set<Status.Code> RETRYABLE_CODES =
+            EnumSet.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.CANCELLED);
+    private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final String site;
+    private final List<Channel> channels;
+    private volatile int preferredIndex;
+
+    public SiteClient(String site, List<Channel> channels) {
+        this.site = site;
+        this.channels = List.copyOf(channels);
+    }
+
+    /** Runs {@link #callSite} on a virtual thread. */
+    @Override
+    public <R> CompletableFuture<R> callSiteAsync(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+        return CompletableFuture.supplyAsync(() -> callSite(timeout, hedgeDelay, request), EXECUTOR);
+    }
+
+    /**
+     * Returns the first answer.
+     *
+     * @param request makes blocking calls on the given channel, which carries the deadline; it may run on several
+     *     threads at once, and is interrupted when another attempt has answered
+     * @throws StatusRuntimeException with UNAVAILABLE if no node answered within {@code timeout} (the request may still
+     *     have taken effect), or with the status of a node that rejected the request
+     */
+    @Override
+    public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+        Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        var completions = new ExecutorCompletionService<R>(EXECUTOR);
+        var nodeIndexByAttempt = new IdentityHashMap<Future<R>, Integer>();
+        Status lastStatus = Status.DEADLINE_EXCEEDED;
+        int nextIndex = preferredIndex;
+        long nextAttemptNanos = System.nanoTime();
+        try {
+            while (!deadline.isExpired()) {
+                if (nextAttemptNanos - System.nanoTime() <= 0 && nodeIndexByAttempt.size() < channels.size()) {
+                    while (nodeIndexByAttempt.containsValue(nextIndex)) {
+                        nextIndex = (nextIndex + 1) % channels.size();
+                    }
+                    Channel channel = applyDeadline(channels.get(nextIndex), deadline);
+                    nodeIndexByAttempt.put(completions.submit(() -> request.apply(channel)), nextIndex);
+                    nextIndex = (nextIndex + 1) % channels.size();
+                    nextAttemptNanos = System.nanoTime() + hedgeDelay.toNanos();
+                }
+                long waitNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
+                if (nodeIndexByAttempt.size() < channels.size()) {
+                    waitNanos = Math.min(waitNanos, nextAttemptNanos - System.nanoTime());
+                }
+                Future<R> attempt = completions.poll(waitNanos, TimeUnit.NANOSECONDS);
+                if (attempt == null) {
+                    continue;
+                }
+                int nodeIndex = Objects.requireNonNull(nodeIndexByAttempt.remove(attempt));
+                try {
+                    R response = attempt.get();
+                    preferredIndex = nodeIndex;
+                    return response;
+                } catch (ExecutionException e) {
+                    lastStatus = getRetryableStatus(Objects.requireNonNull(e.getCause()));
+                    nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw Status.CANCELLED.withCause(e).asRuntimeException();
+        } finally {
+            nodeIndexByAttempt.keySet().forEach(attempt -> attempt.cancel(true));
+        }
+        throw Status.UNAVAILABLE
+                .withDescription("site=%s did not answer within %d ms (last status: %s %s)"
+                        .formatted(
+                                site,
+                                timeout.toMillis(),
+                                lastStatus.getCode(),
+                                Objects.toString(lastStatus.getDescription(), "")))
+                .asRuntimeException();
+    }
+
+    /** Returns whether another node might answer a call that failed with {@code status}. */
+    public static boolean isRetryable(Status status) {
+        return RETRYABLE_CODES.contains(status.getCode());
+    }
+
+    /** Returns the status of {@code failure}, or throws it if another node would fail alike. */
+    private static Status getRetryableStatus(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        if (!isRetryable(status)) {
+            Throwables.throwIfUnchecked(failure);
+            throw status.asRuntimeException();
+        }
+        return status;
+    }
+
+    static Channel applyDeadline(Channel channel, Deadline deadline) {
+        return ClientInterceptors.intercept(channel, new ClientInterceptor() {
+            @Override
+            public <Q, S> ClientCall<Q, S> interceptCall(
+                    MethodDescriptor<Q, S> method, CallOptions options, Channel next) {
+                return next.newCall(method, options.withDeadline(deadline));
+            }
+        });
+    }
+}

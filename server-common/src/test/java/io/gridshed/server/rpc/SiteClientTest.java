@@ -1,0 +1,128 @@
+package io.gridshed.server.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.StringValue;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCalls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SiteClientTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+    private static final MethodDescriptor<StringValue, StringValue> GET_NAME = MethodDescriptor.newBuilder(
+                    ProtoUtils.marshaller(StringValue.getDefaultInstance()),
+                    ProtoUtils.marshaller(StringValue.getDefaultInstance()))
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName("Test/GetName")
+            .build();
+
+    @TempDir
+    private Path directory;
+
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private ClusterConfig config;
+    private ClusterSecrets secrets;
+
+    @BeforeEach
+    void createCluster() throws IOException {
+        config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 3, 0, 300).createConfigOnFreePorts();
+        secrets = generateSecrets("secrets");
+    }
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void skipsAStoppedNodeAndASilentNode() throws IOException {
+        startServer("north-2", (_, _) -> {});
+        startAnsweringServer("north-3");
+
+        assertThat(getName(secrets, LONG_TIMEOUT)).isEqualTo("north-3");
+    }
+
+    @Test
+    void reportsARejectionWithoutRetrying() throws IOException {
+        startServer("north-1", (_, response) -> response.onError(Status.NOT_FOUND.asException()));
+
+        assertThatThrownBy(() -> getName(secrets, LONG_TIMEOUT)).hasMessageContaining("NOT_FOUND");
+    }
+
+    @Test
+    void refusesANodeWithAnotherClustersCertificate() throws IOException {
+        startAnsweringServer("north-1");
+        ClusterSecrets otherSecrets = generateSecrets("other-secrets");
+        // The client trusts the server, so only the server's check of the client can refuse the call.
+        Files.copy(
+                secrets.getAuthorityCertificateFile(),
+                otherSecrets.getAuthorityCertificateFile(),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(getName(secrets, LONG_TIMEOUT)).isEqualTo("north-1");
+        assertThatThrownBy(() -> getName(otherSecrets, Duration.ofSeconds(2)))
+                .isInstanceOf(StatusRuntimeException.class)
+                .hasMessageContaining("site=north did not answer");
+    }
+
+    private ClusterSecrets generateSecrets(String name) throws IOException {
+        var newSecrets = new ClusterSecrets(directory.resolve(name));
+        SecretGenerator.generateSecrets(newSecrets, config, Instant.now());
+        return newSecrets;
+    }
+
+    private void startAnsweringServer(String nodeId) throws IOException {
+        startServer(nodeId, (_, response) -> {
+            response.onNext(StringValue.of(nodeId));
+            response.onCompleted();
+        });
+    }
+
+    private void startServer(String nodeId, ServerCalls.UnaryMethod<StringValue, StringValue> handler)
+            throws IOException {
+        BindableService service = () -> ServerServiceDefinition.builder("Test")
+                .addMethod(GET_NAME, ServerCalls.asyncUnaryCall(handler))
+                .build();
+        resources.add(RpcServer.startServer(config.getNode(nodeId), secrets, List.of(service)));
+    }
+
+    private String getName(ClusterSecrets clientSecrets, Duration timeout) {
+        try (var channels =
+                new RpcChannels(config, config.getNode("center-1"), clientSecrets, new SimpleMeterRegistry())) {
+            return channels.getSiteClient("north")
+                    .callSite(
+                            timeout,
+                            Duration.ofMillis(100),
+                            channel -> ClientCalls.blockingUnaryCall(
+                                    channel, GET_NAME, CallOptions.DEFAULT, StringValue.getDefaultInstance()))
+                    .getValue();
+        }
+    }
+}
