@@ -13,6 +13,9 @@ public final class Limits {
     /** The longest delay that a node can request of a device. */
     public static final int MAX_DELAY_MILLIS = 3_600_000;
 
+    /** No timeout of a device is longer, so a node drops a request that has waited this long. */
+    public static final int REQUEST_LIFETIME_MILLIS = 3_000;
+
     private Limits() {}
 
     /** Throws {@link IllegalArgumentException} if {@code value} is outside the closed range. */

@@ -11,13 +11,22 @@ public sealed interface SyncReply {
      *
      * @param regionTimeMillis the node's region time, read after the request arrived and before the reply left
      * @param nodeList the region's nodes, or null if the request named the present version
+     * @param requestIntervalMillis the grant: over CoAP, the device may repeat one request per interval; 0 keeps the
+     *     last grant
      */
     record Current(
             long regionTimeMillis,
             Command command,
             UploadCredit uploadCredit,
-            @Nullable NodeList nodeList) implements SyncReply {
+            @Nullable NodeList nodeList,
+            int requestIntervalMillis)
+            implements SyncReply {
+        public Current(long regionTimeMillis, Command command, UploadCredit uploadCredit, @Nullable NodeList nodeList) {
+            this(regionTimeMillis, command, uploadCredit, nodeList, 0);
+        }
+
         public Current {
+            Limits.checkRange("requestIntervalMillis", requestIntervalMillis, 0, Limits.MAX_DELAY_MILLIS);
             Limits.checkTime("regionTimeMillis", regionTimeMillis);
         }
     }

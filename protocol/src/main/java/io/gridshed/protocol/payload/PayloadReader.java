@@ -115,8 +115,13 @@ public final class PayloadReader {
         Command command = readCommand(input);
         UploadCredit credit = readUploadCredit(input);
         String nodes = readNodeListText(input);
+        int requestIntervalMillis = input.getRemaining() == 0 ? 0 : readDelay(input, "requestIntervalMillis");
         return new SyncReply.Current(
-                regionTimeMillis, command, credit, nodes.isEmpty() ? null : NodeList.parseNodes(nodes));
+                regionTimeMillis,
+                command,
+                credit,
+                nodes.isEmpty() ? null : NodeList.parseNodes(nodes),
+                requestIntervalMillis);
     }
 
     private static String readNodeListText(ByteReader input) {

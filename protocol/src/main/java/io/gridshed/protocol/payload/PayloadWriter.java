@@ -66,6 +66,9 @@ public final class PayloadWriter {
                 writeUploadCredit(output, current.uploadCredit());
                 NodeList nodeList = current.nodeList();
                 output.writeString(nodeList == null ? "" : nodeList.toString());
+                if (current.requestIntervalMillis() > 0) {
+                    output.writeVarint(current.requestIntervalMillis());
+                }
             }
             case SyncReply.KeepaliveAck _ -> output.writeByte(PayloadCodes.REPLY_KEEPALIVE_ACK);
             case SyncReply.Redirect redirect ->

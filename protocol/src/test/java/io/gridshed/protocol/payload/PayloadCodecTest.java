@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.protocol.RandomMessages;
 import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
@@ -37,6 +39,13 @@ class PayloadCodecTest {
                 .isInstanceOf(MalformedMessageException.class);
         assertThatThrownBy(() -> PayloadReader.readSyncReply(new ByteReader().openRange(uploadReply)))
                 .isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Test
+    void carriesGrantAfterTheRequiredFieldsOfReply() {
+        var random = new RandomMessages(1);
+        var reply = new SyncReply.Current(1000, random.drawCommand(), UploadCredit.NONE, null, 20_000);
+        checkCodec(random, reply, PayloadWriter::writeSyncReply, PayloadReader::readSyncReply);
     }
 
     @Test
