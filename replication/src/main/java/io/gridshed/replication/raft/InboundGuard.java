@@ -7,10 +7,12 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
@@ -64,7 +66,7 @@ final class InboundGuard extends ForwardingRaftServer {
             return CompletableFuture.completedFuture(createHigherTermReply(request, minimumTerm));
         }
         leaderContactListener.run();
-        AppendEntriesRequestProto corrected = limitCommitIndex(clearStaleInitializingFlag(request));
+        AppendEntriesRequestProto corrected = limitCommitIndex(correctInitializingFlag(request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
                 : serializer.submitWrite(() -> {
@@ -118,33 +120,52 @@ final class InboundGuard extends ForwardingRaftServer {
     }
 
     /**
-     * A replica that started empty does not vote until it gets an append without the initializing flag. A leader that
-     * has restarted its appender sets the flag for the rest of its term, even for a full member.
+     * A replica that started empty neither votes nor stands for election until it gets an append without the
+     * initializing flag, so the flag must follow the replica's own membership. A leader that has restarted its appender
+     * sets it even for a full member. And it omits it for an emptied voter, which Ratis shuts down if it stands before it
+     * has received the membership.
      */
-    private AppendEntriesRequestProto clearStaleInitializingFlag(AppendEntriesRequestProto request) throws IOException {
-        if (!request.getInitializing()) {
-            return request;
-        }
-        var groupId = ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId());
-        boolean isVoter = server.getDivision(groupId).getRaftConf().getPeer(server.getId()) != null;
-        return isVoter ? request.toBuilder().setInitializing(false).build() : request;
+    private AppendEntriesRequestProto correctInitializingFlag(AppendEntriesRequestProto request) throws IOException {
+        RaftConfiguration configuration =
+                getDivision(request.getServerRequest()).getRaftConf();
+        boolean isInitializing =
+                configuration.getPeer(server.getId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) == null;
+        return isInitializing == request.getInitializing()
+                ? request
+                : request.toBuilder().setInitializing(isInitializing).build();
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         checkAddressee(request.getServerRequest());
-        var groupId = ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId());
         // Installation discards queued log writes without completing them, so it must not overlap an append.
         CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submitWrite(() -> {
             checkLeaderTerm(request.getLeaderTerm());
-            if (server.getDivision(groupId).getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
-                throw new IOException("The previous snapshot is still being restored");
-            }
+            checkApplyThreadIsIdle(getDivision(request.getServerRequest()));
             InstallSnapshotReplyProto result = server.installSnapshot(request);
             snapshots.adoptReceivedSnapshot();
             return CompletableFuture.completedFuture(result);
         });
         return IOUtils.getFromFuture(reply, () -> "installSnapshot");
+    }
+
+    /**
+     * Each chunk makes Ratis rewrite {@code raft-meta.conf}, as does applying the first entry of a term. Both use one
+     * temporary file without a lock, and the second rename fails. The leader repeats a refused transfer.
+     */
+    private static void checkApplyThreadIsIdle(Division division) throws IOException {
+        if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+            throw new IOException("The previous snapshot is still being restored");
+        }
+        long appliedIndex = division.getStateMachine().getLastAppliedTermIndex().getIndex();
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        if (appliedIndex < commitIndex) {
+            throw new IOException("appliedIndex=" + appliedIndex + " is still below commitIndex=" + commitIndex);
+        }
+    }
+
+    private Division getDivision(RaftRpcRequestProto request) throws IOException {
+        return server.getDivision(ProtoUtils.toRaftGroupId(request.getRaftGroupId()));
     }
 
     /** Ratis omits this check, so a new node at a lost node's address would count as both in a quorum. */

@@ -22,6 +22,10 @@ final class RatisSettings {
     static final SizeInBytes MAX_MESSAGE_SIZE = SizeInBytes.valueOf("8MB");
 
     private static final int EVENT_LOOP_THREAD_COUNT = 2;
+    private static final int MAX_OUTSTANDING_CHUNK_COUNT = 2;
+
+    /** After a failed transfer, the leader waits this long for its outstanding chunks, and sends that follower nothing. */
+    private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(8);
 
     private RatisSettings() {}
 
@@ -62,7 +66,10 @@ final class RatisSettings {
         GrpcConfigKeys.Client.setWorkerGroupSize(properties, EVENT_LOOP_THREAD_COUNT);
         GrpcConfigKeys.setMessageSizeMax(properties, MAX_MESSAGE_SIZE);
         GrpcConfigKeys.setFlowControlWindow(properties, MAX_MESSAGE_SIZE);
-        GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, toTimeDuration(Duration.ofSeconds(15)));
+        // Ratis uses the product of these two settings as the timeout of each chunk.
+        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, MAX_OUTSTANDING_CHUNK_COUNT);
+        GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(
+                properties, toTimeDuration(SNAPSHOT_CHUNK_TIMEOUT.dividedBy(MAX_OUTSTANDING_CHUNK_COUNT)));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
         // The default backs off to 5 s, which delays the catch-up of a restarted follower by as much.
         Log.Appender.setRetryPolicy(properties, "1ms,10, 200ms,100000000");

@@ -14,11 +14,15 @@ import java.util.concurrent.TimeoutException;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -128,6 +132,65 @@ class FollowerAppendTest {
         }
     }
 
+    /** The leader falls silent before it has sent the membership. */
+    @Test
+    void emptiedVoterOutlastsSilentLeader() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            LogOptions options = group.getOptions(0);
+            new ReplicaDirectory(options.directory(), options.groupName(), options.nodeId()).markDataLossAccepted();
+            group.startNodes(0);
+            ManagedChannel channel = openChannel(options);
+            try {
+                getResult(sendEntries(channel, TERM, 0, -1));
+
+                // Ratis stands for election after at most two of its longest timeouts.
+                awaitCondition()
+                        .during(options.tuning().electionTimeout().multipliedBy(6))
+                        .failFast(() -> group.getFatalError(0) != null)
+                        .until(() -> group.getFatalError(0) == null);
+
+                assertThat(getResult(sendEntries(channel, TERM, 1, -1)).getMatchIndex())
+                        .isZero();
+            } finally {
+                channel.shutdownNow();
+            }
+        }
+    }
+
+    @Test
+    void refusesSnapshotWhileItAppliesEntries() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            RaftLog.createGroup(group.getOptions(0));
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            group.startNodes(0);
+            ManagedChannel channel = openChannel(group.getOptions(0));
+            // The apply thread needs this lock.
+            synchronized (group.getStateMachine(0)) {
+                try {
+                    getResult(sendEntries(channel, TERM, 1, 0));
+
+                    var reply = new CompletableFuture<InstallSnapshotReplyProto>();
+                    RaftServerProtocolServiceGrpc.newStub(channel)
+                            .installSnapshot(createObserver(reply))
+                            .onNext(InstallSnapshotRequestProto.newBuilder()
+                                    .setServerRequest(createHeader())
+                                    .setLeaderTerm(TERM)
+                                    .setSnapshotChunk(SnapshotChunkProto.newBuilder()
+                                            .setTermIndex(
+                                                    TermIndex.valueOf(TERM, 9).toProto()))
+                                    .build());
+
+                    assertThat(reply)
+                            .failsWithin(TestGroup.TIMEOUT)
+                            .withThrowableThat()
+                            .withMessageContaining("appliedIndex=-1 is still below commitIndex=0");
+                } finally {
+                    channel.shutdownNow();
+                }
+            }
+        }
+    }
+
     private static void assertRefusedWithHigherTerm(AppendEntriesReplyProto reply) {
         assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
         assertThat(reply.getTerm()).isEqualTo(TERM + 1);
@@ -146,11 +209,7 @@ class FollowerAppendTest {
     private static CompletableFuture<AppendEntriesReplyProto> sendEntries(
             ManagedChannel channel, long term, int entryCount, long commitIndex) {
         var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8("n1"))
-                        .setReplyId(ByteString.copyFromUtf8("n0"))
-                        .setRaftGroupId(
-                                ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME))))
+                .setServerRequest(createHeader())
                 .setLeaderTerm(term)
                 .setLeaderCommit(commitIndex);
         for (int index = 0; index < entryCount; index++) {
@@ -159,25 +218,37 @@ class FollowerAppendTest {
                     .setIndex(index)
                     .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
                             .setClientId(ClientId.randomId().toByteString())
-                            .setLogData(ByteString.copyFrom(Envelope.encodeEnvelope(0, index, term, null)))));
+                            .setLogData(
+                                    ByteString.copyFrom(Envelope.encodeEnvelope(0, index, term, new byte[] {'a'})))));
         }
         var reply = new CompletableFuture<AppendEntriesReplyProto>();
         RaftServerProtocolServiceGrpc.newStub(channel)
-                .appendEntries(new StreamObserver<>() {
-                    @Override
-                    public void onNext(AppendEntriesReplyProto value) {
-                        reply.complete(value);
-                    }
-
-                    @Override
-                    public void onError(Throwable error) {
-                        reply.completeExceptionally(error);
-                    }
-
-                    @Override
-                    public void onCompleted() {}
-                })
+                .appendEntries(createObserver(reply))
                 .onNext(request.build());
         return reply;
+    }
+
+    private static RaftRpcRequestProto.Builder createHeader() {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8("n1"))
+                .setReplyId(ByteString.copyFromUtf8("n0"))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME)));
+    }
+
+    private static <T> StreamObserver<T> createObserver(CompletableFuture<T> reply) {
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(T value) {
+                reply.complete(value);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                reply.completeExceptionally(error);
+            }
+
+            @Override
+            public void onCompleted() {}
+        };
     }
 }

@@ -43,6 +43,26 @@ class SnapshotTest {
         }
     }
 
+    /** The leader starts the transfer while the follower is down, with more chunks than it may have outstanding. */
+    @Test
+    void repeatsFailedTransferOfLargeSnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            for (int index = 0; index < 8; index++) {
+                group.appendValue(leader, "x".repeat(2_500_000));
+            }
+            group.stopNodes(follower);
+            for (int index = 0; index < 24; index++) {
+                group.appendValue(leader, "y" + PADDING);
+            }
+
+            group.startNodes(follower);
+
+            assertThat(group.readValues(follower).size()).isEqualTo(32);
+        }
+    }
+
     @Test
     void restoresAGroupFromAnExportedSnapshotAndRefillsAnErasedDisk() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
