@@ -5,7 +5,9 @@ import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.Challenge;
 import io.gridshed.protocol.session.DeviceEndpoint;
 import io.gridshed.protocol.session.DeviceSession;
 import io.gridshed.protocol.session.FromNode;
@@ -72,6 +74,11 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     public @Nullable DeviceSession findSession(int sessionNumber) {
         NodeLink link = links.findLink(sessionNumber);
         return link == null ? null : link.session;
+    }
+
+    @Override
+    public byte[] getDeviceKey() {
+        return core.credentials.key();
     }
 
     long findRequestSentMillis(FromNode.SyncResponse response) {
@@ -153,10 +160,22 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     }
 
     void receiveMessage(FromNode message, long nowMillis) {
+        // A token is valid whichever request it answers.
+        ReleaseToken token = message.releaseToken();
+        boolean needsConfirmation = token != null && core.shadow.applyToken(token, nowMillis);
         NodeLink link = links.findLink(message.sessionNumber());
-        if (link == null) {
-            return;
+        if (link != null) {
+            dispatchMessage(link, message, nowMillis);
         }
+        if (needsConfirmation) {
+            NodeLink confirmingLink = link == null ? links.getPrimary() : link;
+            confirmingLink.clearFailures();
+            confirmingLink.isKeepaliveScheduled = false;
+            confirmingLink.scheduleExchange(nowMillis);
+        }
+    }
+
+    private void dispatchMessage(NodeLink link, FromNode message, long nowMillis) {
         switch (message) {
             case FromNode.HelloReply reply -> receiveChallenge(link, reply, nowMillis);
             case FromNode.UnknownDevice rejection -> {
@@ -189,6 +208,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                     link.sessionNumber,
                     nextHelloNumber,
                     links.isPrimary(link) && selectRetryPolicy(link) != RetryPolicy.ROUTINE,
+                    /* requestsToken= */ core.shadow.holdsCurtailment(),
                     runtime.output);
             link.recordAttempt(nextHelloNumber, nowMillis);
         } else {
@@ -266,6 +286,9 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (roundTrip.getSmoothedMillis() == 0 || (links.getCount() == 1 && !link.isKeepaliveScheduled)) {
             return RetryPolicy.PROMPT;
         }
+        if (core.shadow.hasUnconfirmedToken()) {
+            return RetryPolicy.CURTAILED;
+        }
         if (!links.isPrimary(link)) {
             return RetryPolicy.STANDBY;
         }
@@ -296,15 +319,15 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     private void receiveChallenge(NodeLink link, FromNode.HelloReply reply, long nowMillis) {
         if (isOutstandingHello(link, reply.helloNumber())) {
-            AgentRuntime runtime = core.runtime;
-            link.session = runtime.endpoint.openSession(
-                    core.credentials.key(),
-                    reply.challenge(),
-                    connectionId,
-                    link.sessionNumber,
-                    runtime.random.nextLong());
+            openSession(link, reply.challenge());
             link.scheduleExchange(nowMillis);
         }
+    }
+
+    private void openSession(NodeLink link, Challenge challenge) {
+        AgentRuntime runtime = core.runtime;
+        link.session = runtime.endpoint.openSession(
+                core.credentials.key(), challenge, connectionId, link.sessionNumber, runtime.random.nextLong());
     }
 
     private void receiveNoSession(NodeLink link, FromNode.NoSession rejection, long nowMillis) {
@@ -315,6 +338,9 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             return;
         }
         links.resetSession(link, nowMillis);
+        if (rejection.challenge() != null) {
+            openSession(link, rejection.challenge());
+        }
         // An established session ends when its node restarts. A new one that is refused means a wrong key.
         if (!session.isEstablished()) {
             recordFailure(link, nowMillis);
@@ -367,6 +393,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
         roundTrip.addSample(nowMillis - sentMillis);
+        core.shadow.markTokenConfirmed();
         link.clearFailures();
         int probeDelayMillis = link.probeDelayMillis;
         link.scheduleExchange(

@@ -5,6 +5,7 @@ import io.gridshed.agent.platform.DurableState;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class ShadowStateMachine {
     private long endMillis;
 
     private boolean isCurtailing;
+    private boolean hasUnconfirmedToken;
 
     ShadowStateMachine(DevicePlatform platform) {
         this.platform = platform;
@@ -53,6 +55,16 @@ final class ShadowStateMachine {
     /** Returns whether a curtailment is running or waits for its start. */
     boolean holdsCurtailment() {
         return heldCurtailment != null;
+    }
+
+    /** Returns whether the stored sequence number came from a token, and no node has answered a sync since. */
+    boolean hasUnconfirmedToken() {
+        return hasUnconfirmedToken;
+    }
+
+    /** Notes that a node has answered a sync. */
+    void markTokenConfirmed() {
+        hasUnconfirmedToken = false;
     }
 
     void synchronizeClock(long regionTimeMillis, long requestSentMillis, long nowMillis) {
@@ -79,6 +91,18 @@ final class ShadowStateMachine {
         }
         boolean isRenewal = holdCurtailment(state, nowMillis);
         return isRenewal || isResumption ? Outcome.RENEWED : Outcome.APPLIED;
+    }
+
+    /** Returns whether {@code token} is newer than the stored state, so that the device must confirm it. */
+    boolean applyToken(ReleaseToken token, long nowMillis) {
+        if (!token.sequenceNumber().isNewerThan(durable.sequenceNumber())) {
+            return false;
+        }
+        storeState(token.sequenceNumber(), false);
+        platform.onTokenApplied(nowMillis, token);
+        holdRelease(new Action.Release(token.releaseAtMillis()), nowMillis);
+        hasUnconfirmedToken = true;
+        return true;
     }
 
     /** Returns whether the setting changed. */

@@ -15,10 +15,12 @@ import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromDevice;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.protocol.session.ReleaseTokenIssuer;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** A minimal node on the production endpoints. It answers at once, and pushes only when told to. */
 final class TestNode {
@@ -27,6 +29,7 @@ final class TestNode {
     boolean isUp = true;
     boolean isAvailable = true;
     boolean isPrimary;
+    boolean issuesTokens;
     int lostBacklogCount;
     int lostUploadCount;
     byte[] deviceKey = TestHome.KEY;
@@ -37,6 +40,7 @@ final class TestNode {
     private final ByteWriter output = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
     private final MqttBinding binding = new MqttBinding(TestHome.DEVICE_ID);
     private NodeEndpoint endpoint;
+    private ReleaseTokenIssuer issuer;
     private BacklogEndpoint backlog;
 
     TestNode(TestRegion region, NodeAddress address) {
@@ -48,6 +52,8 @@ final class TestNode {
     void restartProcess() {
         var secret = new ProcessSecret(region.network.random);
         endpoint = new NodeEndpoint(secret, new SessionTable(), _ -> deviceKey);
+        issuer = new ReleaseTokenIssuer(
+                endpoint, _ -> issuesTokens ? deviceKey : null, _ -> region.desired, new SplittableRandom(1));
         backlog = new BacklogEndpoint(secret, _ -> deviceKey);
         isUp = true;
         isPrimary = false;
@@ -83,7 +89,7 @@ final class TestNode {
             return;
         }
         if (header.parseDatagram(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
-            endpoint.writeChallenge(header, 0, 0, output);
+            issuer.writeChallenge(header, 0, 0, output);
             sendOutput();
             return;
         }
@@ -108,7 +114,7 @@ final class TestNode {
                 region.lastStatus = response.confirmation().status();
             case FromDevice.Rejection rejection -> {
                 if (rejection == FromDevice.Rejection.NO_SESSION) {
-                    NodeEndpoint.writeRejection(header, output);
+                    issuer.writeRejection(header, 0, output);
                     sendOutput();
                 }
             }

@@ -30,12 +30,14 @@ public final class DatagramHeader {
     private Kind kind = Kind.INVALID;
     private int deviceIndex;
     private String deviceId = "";
-    private boolean isUrgentHello;
+    private int helloFlags;
+    private int length;
 
     /** The Message ID of an invalid confirmable message; otherwise negative. */
     int resetMessageId = -1;
 
     public Kind parseDatagram(byte[] array, int offset, int length) {
+        this.length = length;
         try {
             message.parseDatagram(array, offset, length);
             kind = message.hasOscoreOption() ? parseProtected() : parseHello();
@@ -80,7 +82,7 @@ public final class DatagramHeader {
             return Kind.INVALID;
         }
         deviceId = payload.readString("deviceId length", Limits.MAX_IDENTIFIER_LENGTH);
-        isUrgentHello = payload.getRemaining() > 0 && (payload.readByte() & SessionFormat.URGENT_HELLO_FLAG) != 0;
+        helloFlags = payload.getRemaining() > 0 ? payload.readByte() : 0;
         return Kind.HELLO;
     }
 
@@ -100,7 +102,20 @@ public final class DatagramHeader {
 
     /** Returns whether this is a hello that claims urgency, or the request that completes a handshake. */
     public boolean isUrgentHandshake() {
-        return kind == Kind.HELLO ? isUrgentHello : kind == Kind.REQUEST && option.hasKidContext();
+        return kind == Kind.HELLO
+                ? (helloFlags & SessionFormat.URGENT_HELLO_FLAG) != 0
+                : kind == Kind.REQUEST && option.hasKidContext();
+    }
+
+    /** Returns whether this is a hello that requests a release token, and is padded to the length of that answer. */
+    boolean requestsToken() {
+        return kind == Kind.HELLO
+                && (helloFlags & SessionFormat.TOKEN_HELLO_FLAG) != 0
+                && message.getPayloadLength() >= SessionFormat.MIN_TOKEN_HELLO_PAYLOAD_LENGTH;
+    }
+
+    int getLength() {
+        return length;
     }
 
     RequestHandle createHandle(int serverNonce) {

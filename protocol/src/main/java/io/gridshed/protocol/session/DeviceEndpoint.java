@@ -2,8 +2,10 @@ package io.gridshed.protocol.session;
 
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.coap.CoapMessage;
+import io.gridshed.protocol.crypto.AesCcm;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.oscore.ContextDeriver;
 import io.gridshed.protocol.oscore.OscoreCipher;
@@ -12,6 +14,7 @@ import io.gridshed.protocol.oscore.OscoreId;
 import io.gridshed.protocol.oscore.OscoreOption;
 import io.gridshed.protocol.payload.PayloadReader;
 import io.gridshed.protocol.payload.PayloadWriter;
+import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,11 @@ public final class DeviceEndpoint {
     public interface SessionLookup {
         @Nullable
         DeviceSession findSession(int sessionNumber);
+
+        /** Returns the key that verifies release tokens, or null to ignore them. */
+        default byte @Nullable [] getDeviceKey() {
+            return null;
+        }
     }
 
     /** The result of {@link #readConnectionId} for a datagram that has none. */
@@ -46,10 +54,12 @@ public final class DeviceEndpoint {
     private final OscoreOption option = new OscoreOption();
     private final OscoreCipher cipher = new OscoreCipher();
     private final ContextDeriver deriver = new ContextDeriver();
+    private final ReleaseTokenCipher tokenCipher = new ReleaseTokenCipher();
 
     /**
      * @param helloNumber at most {@link #MAX_HELLO_NUMBER}; it comes back in the answer
      * @param isUrgent whether the device may be missing a command, so that an overloaded node answers it first
+     * @param requestsToken whether the answer is to include a release token
      */
     public static void writeHello(
             String deviceId,
@@ -57,12 +67,17 @@ public final class DeviceEndpoint {
             int sessionNumber,
             int helloNumber,
             boolean isUrgent,
+            boolean requestsToken,
             ByteWriter output) {
         writeRequestHeader(packSessionName(connectionId, sessionNumber), KIND_HELLO, helloNumber, helloNumber, output);
         Coap.writePathAndMarker(output, SessionFormat.HELLO_PATH);
-        int paddedLength = output.getLength() + SessionFormat.MIN_HELLO_PAYLOAD_LENGTH;
+        int paddedLength = output.getLength()
+                + (requestsToken
+                        ? SessionFormat.MIN_TOKEN_HELLO_PAYLOAD_LENGTH
+                        : SessionFormat.MIN_HELLO_PAYLOAD_LENGTH);
         output.writeByte(SessionFormat.PROTOCOL_VERSION).writeString(deviceId);
-        output.writeByte(isUrgent ? SessionFormat.URGENT_HELLO_FLAG : 0);
+        output.writeByte((isUrgent ? SessionFormat.URGENT_HELLO_FLAG : 0)
+                | (requestsToken ? SessionFormat.TOKEN_HELLO_FLAG : 0));
         while (output.getLength() < paddedLength) {
             output.writeByte(0);
         }
@@ -85,6 +100,9 @@ public final class DeviceEndpoint {
         int requestNumber = session.takeRequestNumber();
         int plaintextOffset = beginRequest(session, KIND_SYNC, requestNumber, output);
         PayloadWriter.writeSyncRequest(output, request);
+        while (output.getLength() + AesCcm.TAG_LENGTH < ReleaseTokenIssuer.FULL_REJECTION_LENGTH) {
+            output.writeByte(0);
+        }
         cipher.protectRequest(session.context, requestNumber, output, plaintextOffset);
         return requestNumber;
     }
@@ -138,7 +156,7 @@ public final class DeviceEndpoint {
         try {
             int sessionNumber = (int) parseSessionName(array, offset, length) & 0xFF;
             if (!message.hasOscoreOption()) {
-                return decodeUnprotected(sessionNumber);
+                return decodeUnprotected(sessionNumber, sessions);
             }
             DeviceSession session = sessions.findSession(sessionNumber);
             if (session == null) {
@@ -168,17 +186,30 @@ public final class DeviceEndpoint {
         throw new MalformedMessageException("datagram with code=" + message.getCode() + " names no session");
     }
 
-    private @Nullable FromNode decodeUnprotected(int sessionNumber) {
+    private @Nullable FromNode decodeUnprotected(int sessionNumber, SessionLookup sessions) {
         int number = getRequestNumber();
+        ByteReader payload = message.openPayload();
         if (getRequestKind() != KIND_HELLO) {
-            return message.getCode() == Coap.CODE_UNAUTHORIZED ? new FromNode.NoSession(sessionNumber, number) : null;
+            if (message.getCode() != Coap.CODE_UNAUTHORIZED) {
+                return null;
+            }
+            ReleaseToken token = readReleaseToken(payload, sessions);
+            boolean hasChallenge = token != null && payload.getRemaining() >= SessionFormat.CHALLENGE_LENGTH;
+            return new FromNode.NoSession(
+                    sessionNumber, number, token, hasChallenge ? Challenge.readChallenge(payload) : null);
         }
         return switch (message.getCode()) {
             case Coap.CODE_CHANGED ->
-                new FromNode.HelloReply(sessionNumber, number, Challenge.readChallenge(message.openPayload()));
+                new FromNode.HelloReply(
+                        sessionNumber, number, Challenge.readChallenge(payload), readReleaseToken(payload, sessions));
             case Coap.CODE_NOT_FOUND -> new FromNode.UnknownDevice(sessionNumber, number);
             default -> null;
         };
+    }
+
+    private @Nullable ReleaseToken readReleaseToken(ByteReader payload, SessionLookup sessions) {
+        byte[] deviceKey = sessions.getDeviceKey();
+        return deviceKey == null ? null : tokenCipher.readToken(deviceKey, payload);
     }
 
     private @Nullable FromNode decodePush(int sessionNumber, DeviceSession session) {

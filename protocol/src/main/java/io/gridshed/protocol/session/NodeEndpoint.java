@@ -16,6 +16,7 @@ import io.gridshed.protocol.session.FromDevice.Rejection;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's side of the device port, for the devices of one {@link SessionTable} and on that table's thread. Each
@@ -34,16 +35,29 @@ public final class NodeEndpoint {
         this.codec = new NodeCodec(secret, keys);
     }
 
-    /** Answers the hello of a known device. It changes no state, and the answer is not longer than the hello. */
-    public void writeChallenge(DatagramHeader hello, int deviceIndex, int slot, ByteWriter output) {
-        int serverNonce = sessions.getServerNonce(slot) + 1;
-        if (serverNonce > Challenge.MAX_SERVER_NONCE) {
+    /**
+     * Answers the hello of a known device. It changes no state, and the answer is not longer than the hello.
+     *
+     * @return false if the answer is a rejection, because the device's server nonces are exhausted
+     */
+    public boolean writeChallenge(DatagramHeader hello, int deviceIndex, int slot, ByteWriter output) {
+        Challenge challenge = createChallenge(deviceIndex, slot);
+        if (challenge == null) {
             writeRejection(hello, output);
-            return;
+            return false;
         }
         NodeCodec.writeUnprotectedReply(output, hello.message, Coap.CODE_CHANGED);
-        output.writeByte(Coap.PAYLOAD_MARKER);
-        new Challenge(deviceIndex, serverNonce, codec.computeTag(deviceIndex, serverNonce)).writeChallenge(output);
+        challenge.writeChallenge(output.writeByte(Coap.PAYLOAD_MARKER));
+        return true;
+    }
+
+    /** Returns null if the device's server nonces are exhausted. */
+    @Nullable
+    Challenge createChallenge(int deviceIndex, int slot) {
+        int serverNonce = sessions.getServerNonce(slot) + 1;
+        return serverNonce > Challenge.MAX_SERVER_NONCE
+                ? null
+                : new Challenge(deviceIndex, serverNonce, codec.computeTag(deviceIndex, serverNonce));
     }
 
     /**

@@ -21,6 +21,14 @@ final class SessionFormat {
     /** In the optional byte that follows a hello's identifier. */
     static final int URGENT_HELLO_FLAG = 1;
 
+    /** In the same byte: the challenge is to be followed by a release token. */
+    static final int TOKEN_HELLO_FLAG = 2;
+
+    /** Replaces {@link #MIN_HELLO_PAYLOAD_LENGTH} in a hello with {@link #TOKEN_HELLO_FLAG}. */
+    static final int MIN_TOKEN_HELLO_PAYLOAD_LENGTH = 48;
+
+    static final int CHALLENGE_LENGTH = 15;
+
     /** The device's Sender ID is its device index. The two Sender IDs differ in length, and so are never equal. */
     static final int DEVICE_SENDER_ID_LENGTH = 4;
 

@@ -7,6 +7,7 @@ import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.oscore.OscoreCipher;
@@ -28,6 +29,8 @@ final class FuzzSession {
                     300, List.of(new Reading(0, 1, 0, SequenceNumber.ZERO)))
             .getFirst();
 
+    private static final ReleaseToken TOKEN = new ReleaseToken(new SequenceNumber(1, 12), 1_800_000_060_000L);
+
     private final SessionTable sessions = new SessionTable();
     private final DeviceEndpoint device = new DeviceEndpoint();
     private final DatagramHeader header = new DatagramHeader();
@@ -35,6 +38,7 @@ final class FuzzSession {
     private final OscoreCipher cipher = new OscoreCipher();
     private final NodeEndpoint node;
     private final BacklogEndpoint backlog;
+    private final ReleaseTokenIssuer issuer;
     private final DeviceSession session;
     private final byte[] hello;
     private final byte[] challenge;
@@ -45,9 +49,11 @@ final class FuzzSession {
         var secret = new ProcessSecret(new SplittableRandom(1));
         node = new NodeEndpoint(secret, sessions, _ -> SessionFixture.DEVICE_KEY);
         backlog = new BacklogEndpoint(secret, _ -> SessionFixture.DEVICE_KEY);
-        hello = writeDatagram(() -> DeviceEndpoint.writeHello("d", 1, 1, 1, false, output));
+        issuer = new ReleaseTokenIssuer(
+                node, _ -> SessionFixture.DEVICE_KEY, _ -> TOKEN.toState(), new SplittableRandom(1));
+        hello = writeDatagram(() -> DeviceEndpoint.writeHello("d", 1, 1, 1, false, true, output));
         header.parseDatagram(hello, 0, hello.length);
-        challenge = writeDatagram(() -> node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output));
+        challenge = writeDatagram(() -> issuer.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output));
         var reply = (FromNode.HelloReply) device.decodeDatagram(challenge, 0, challenge.length, _ -> null);
         session = device.openSession(SessionFixture.DEVICE_KEY, reply.challenge(), 1, 1, 1);
         sync = (FromDevice.Sync) verifyAtNode(writeDatagram(() -> device.writeSync(session, SYNC, output)));
@@ -58,10 +64,10 @@ final class FuzzSession {
     void receiveAtNode(byte[] datagram) {
         output.clearBytes();
         if (header.parseDatagram(datagram, 0, datagram.length) == DatagramHeader.Kind.HELLO) {
-            node.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output);
+            issuer.writeChallenge(header, DEVICE_INDEX, DEVICE_INDEX, output);
         } else if (List.of(node.verifyDatagram(header, DEVICE_INDEX), backlog.verifyDatagram(header))
                 .contains(FromDevice.Rejection.NO_SESSION)) {
-            NodeEndpoint.writeRejection(header, output);
+            issuer.writeRejection(header, DEVICE_INDEX, output);
         }
         if (output.getLength() > datagram.length) {
             throw new AssertionError(
@@ -69,9 +75,17 @@ final class FuzzSession {
         }
     }
 
+    /** Decodes a datagram, and checks that it yields no other release token than the one that the node issues. */
     FromNode receiveAtDevice(byte[] datagram) {
         device.readConnectionId(datagram, 0, datagram.length);
-        return device.decodeDatagram(datagram, 0, datagram.length, _ -> session);
+        FromNode message = device.decodeDatagram(
+                datagram, 0, datagram.length, new SessionFixture.Device(session, SessionFixture.DEVICE_KEY));
+        if (message != null
+                && message.releaseToken() != null
+                && !message.releaseToken().equals(TOKEN)) {
+            throw new AssertionError("The device accepted token=" + message.releaseToken() + ", which was not issued");
+        }
+        return message;
     }
 
     /** Sends {@code plaintext} as a request to the device port or the backlog port, or as the response to a push. */
@@ -134,6 +148,7 @@ final class FuzzSession {
         return List.of(
                 challenge,
                 writeDatagram(() -> NodeEndpoint.writeRejection(header, output)),
+                writeDatagram(() -> issuer.writeRejection(header, DEVICE_INDEX, output)),
                 writePush(random.drawCommand()),
                 writeDatagram(() -> node.writeSyncReply(sync.handle(), DEVICE_INDEX, random.drawSyncReply(), output)),
                 writeDatagram(() -> node.writeUploadReply(upload, DEVICE_INDEX, random.drawUploadReply(), output)));

@@ -14,6 +14,7 @@ import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
@@ -101,6 +102,17 @@ class ProtocolDocumentTest {
         addPayload("stored payload", output -> PayloadWriter.writeUploadReply(output, STORED));
         fixture.node.writeUploadReply(upload.handle(), DEVICE_INDEX, STORED, fixture.output);
         addBytes("stored", fixture.output.toByteArray());
+
+        assertDocumentContainsLines();
+    }
+
+    @Test
+    void showsTheReleaseToken() throws IOException {
+        var token = new ReleaseToken(new SequenceNumber(1, 12), NOW_MILLIS + 60_000);
+        addBytes("key", SessionFixture.DEVICE_KEY);
+        addPayload(
+                "token",
+                output -> new ReleaseTokenCipher().writeToken(SessionFixture.DEVICE_KEY, token, 0xA1B2C3D4, output));
 
         assertDocumentContainsLines();
     }

@@ -80,7 +80,7 @@ public final class SessionBenchmark {
     private void runPass() {
         for (int position = 0; position < sessions.length; position++) {
             int index = deviceIndexes[position];
-            DeviceEndpoint.writeHello("device-" + index, index, 0, 0, false, output);
+            DeviceEndpoint.writeHello("device-" + index, index, 0, 0, false, false, output);
             header.parseDatagram(output.getArray(), 0, output.getLength());
             node.writeChallenge(header, index, index, output);
             var reply =

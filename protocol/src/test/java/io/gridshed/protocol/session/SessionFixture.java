@@ -24,6 +24,19 @@ final class SessionFixture {
     static final int SESSION_NUMBER = 7;
     static final byte[] DEVICE_KEY = HexFormat.of().parseHex("000102030405060708090a0b0c0d0e0f");
 
+    /** A device that verifies release tokens. */
+    record Device(DeviceSession session, byte[] key) implements DeviceEndpoint.SessionLookup {
+        @Override
+        public DeviceSession findSession(int sessionNumber) {
+            return session;
+        }
+
+        @Override
+        public byte[] getDeviceKey() {
+            return key;
+        }
+    }
+
     final Map<Integer, byte[]> keys = new HashMap<>(Map.of(DEVICE_INDEX, DEVICE_KEY));
     final SessionTable sessions = new SessionTable();
     final DeviceEndpoint device = new DeviceEndpoint();
@@ -39,7 +52,8 @@ final class SessionFixture {
     }
 
     byte[] writeHello(String deviceId) {
-        DeviceEndpoint.writeHello(deviceId, CONNECTION_ID, SESSION_NUMBER, 1, /* isUrgent= */ false, output);
+        DeviceEndpoint.writeHello(
+                deviceId, CONNECTION_ID, SESSION_NUMBER, 1, /* isUrgent= */ false, /* requestsToken= */ false, output);
         return output.toByteArray();
     }
 

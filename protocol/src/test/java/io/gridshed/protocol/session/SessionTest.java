@@ -104,7 +104,7 @@ class SessionTest {
 
     @Test
     void readsTheOptionalUrgencyFlagOfAHello() {
-        DeviceEndpoint.writeHello("d".repeat(20), 1, 1, 1, /* isUrgent= */ true, fixture.output);
+        DeviceEndpoint.writeHello("d".repeat(20), 1, 1, 1, /* isUrgent= */ true, false, fixture.output);
         byte[] hello = fixture.output.toByteArray();
 
         fixture.header.parseDatagram(hello, 0, hello.length);
@@ -153,7 +153,7 @@ class SessionTest {
         assertThat(restarted.verifyAtNode(fixture.writeSync(session, request))).isEqualTo(Rejection.NO_SESSION);
         NodeEndpoint.writeRejection(restarted.header, restarted.output);
         assertThat(fixture.decodeAtDevice(restarted.output.toByteArray(), session))
-                .isEqualTo(new FromNode.NoSession(SESSION_NUMBER, 1));
+                .isEqualTo(new FromNode.NoSession(SESSION_NUMBER, 1, null, null));
     }
 
     @Test
