@@ -177,9 +177,9 @@ public abstract class Appliance implements Cloneable {
      * has the model's daily shape, but is not continuous with the state at the origin.
      */
     public final int getHistoryWattHours(long startMillis, int intervalSeconds) {
-        double trueWatts = getHistoryPowerWatts(clock.getMiddleHour(startMillis, intervalSeconds));
+        double trueWatts = getHistoryMeanWatts(startMillis, intervalSeconds);
         double watts = meter == null ? trueWatts : meter.getHistoryWatts(startMillis, intervalSeconds, trueWatts);
-        return (int) Math.round(watts * intervalSeconds / 3600);
+        return toWattHours(watts, intervalSeconds);
     }
 
     /** Stores {@link #getHistoryWattHours} of {@code count} consecutive intervals in {@code wattHours}. */
@@ -205,6 +205,11 @@ public abstract class Appliance implements Cloneable {
     abstract boolean isViolatingComfort();
 
     abstract double getHistoryPowerWatts(double hour);
+
+    /** Returns the true mean power of an interval before the origin. */
+    double getHistoryMeanWatts(long startMillis, int intervalSeconds) {
+        return getHistoryPowerWatts(clock.getMiddleHour(startMillis, intervalSeconds));
+    }
 
     final void startStep() {
         baselinePowerWatts = (float) decideBaselinePowerWatts();
@@ -275,6 +280,10 @@ public abstract class Appliance implements Cloneable {
     /** Returns a uniform value in [0, 1) that depends only on the device, {@code counter} and {@code purpose}. */
     final double drawUniform(long counter, String purpose) {
         return RandomStream.drawUniform(randomKey, counter, purpose);
+    }
+
+    static int toWattHours(double watts, int intervalSeconds) {
+        return (int) Math.round(watts * intervalSeconds / 3600);
     }
 
     /** Converts a bound of a {@link ComfortLimit}, in which 0 selects the built-in limit. */

@@ -1,11 +1,16 @@
 package io.gridshed.simulator.appliance;
 
 import io.gridshed.protocol.message.DeviceType;
-import java.util.Arrays;
 
-/** A constant load that is active or idle for whole slots of time, each drawn independently. */
+/**
+ * A load that is active or idle for whole slots of time, each drawn independently. The part of it that no command can
+ * shed varies from step to step, so readings have the entropy of real ones while the shed is exactly as configured.
+ */
 final class StatisticalAppliance extends ParametricAppliance {
     private static final double DEFAULT_SLOT_MINUTES = 15;
+
+    /** The largest relative deviation, in one step, of the load that cannot be shed. */
+    private static final double MAX_VARIATION = 0.07;
 
     private final float slotsPerHour;
     private final float slotPhase;
@@ -28,12 +33,22 @@ final class StatisticalAppliance extends ParametricAppliance {
     @Override
     double decideBaselinePowerWatts() {
         isActive = isActiveAt(getStepHour());
-        return isActive ? getPeakLoadWatts() * behavior.currentDayLoadFactor() : 0;
+        if (!isActive) {
+            return 0;
+        }
+        double meanWatts = getMeanLoadWatts() * behavior.currentDayLoadFactor();
+        return meanWatts + getVariationWatts(meanWatts) * drawDeviation(getStepIndex());
     }
 
     @Override
     double getHistoryPowerWatts(double hour) {
-        return isActiveAt(hour) ? getPeakLoadWatts() : 0;
+        return isActiveAt(hour) ? getMeanLoadWatts() : 0;
+    }
+
+    @Override
+    double getHistoryMeanWatts(long startMillis, int intervalSeconds) {
+        double meanWatts = super.getHistoryMeanWatts(startMillis, intervalSeconds);
+        return meanWatts + getIntervalVariationWatts(meanWatts, intervalSeconds) * drawDeviation(startMillis);
     }
 
     /** Evaluates the model once per slot, because a storm needs hundreds of millions of readings. */
@@ -43,21 +58,35 @@ final class StatisticalAppliance extends ParametricAppliance {
             super.fillHistory(startMillis, intervalSeconds, wattHours, count);
             return;
         }
-        if (settings.activeFraction() == 1) {
-            Arrays.fill(wattHours, 0, count, getHistoryWattHours(startMillis, intervalSeconds));
-            return;
-        }
+        boolean isAlwaysActive = settings.activeFraction() == 1;
         long previousSlot = Long.MIN_VALUE;
-        int slotWattHours = 0;
+        double meanWatts = 0;
+        double variationWatts = 0;
         for (int offset = 0; offset < count; offset++) {
             long intervalStartMillis = startMillis + offset * 1000L * intervalSeconds;
-            long slot = getSlot(clock.getMiddleHour(intervalStartMillis, intervalSeconds));
+            long slot = isAlwaysActive ? 0 : getSlot(clock.getMiddleHour(intervalStartMillis, intervalSeconds));
             if (slot != previousSlot) {
                 previousSlot = slot;
-                slotWattHours = getHistoryWattHours(intervalStartMillis, intervalSeconds);
+                meanWatts = super.getHistoryMeanWatts(intervalStartMillis, intervalSeconds);
+                variationWatts = meanWatts == 0 ? 0 : getIntervalVariationWatts(meanWatts, intervalSeconds);
             }
-            wattHours[offset] = slotWattHours;
+            wattHours[offset] =
+                    toWattHours(meanWatts + variationWatts * drawDeviation(intervalStartMillis), intervalSeconds);
         }
+    }
+
+    private double getVariationWatts(double meanWatts) {
+        return MAX_VARIATION * Math.max(0, meanWatts - getRatedWatts());
+    }
+
+    /** Gives one draw the variance of the mean of the interval's steps. */
+    private double getIntervalVariationWatts(double meanWatts, int intervalSeconds) {
+        return getVariationWatts(meanWatts) / Math.sqrt(Math.max(1, intervalSeconds * 1000.0 / clock.getStepMillis()));
+    }
+
+    /** Returns a uniform value in [-1, 1). */
+    private double drawDeviation(long counter) {
+        return 2 * drawUniform(counter, "variation") - 1;
     }
 
     private long getSlot(double hour) {
@@ -66,6 +95,10 @@ final class StatisticalAppliance extends ParametricAppliance {
 
     @Override
     double getPeakLoadWatts() {
+        return getMeanLoadWatts() + getVariationWatts(getMeanLoadWatts());
+    }
+
+    private double getMeanLoadWatts() {
         return settings.loadKwMean() * 1000 * sizeFactor;
     }
 

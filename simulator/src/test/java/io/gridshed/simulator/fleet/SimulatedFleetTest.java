@@ -149,6 +149,22 @@ class SimulatedFleetTest {
     }
 
     @Test
+    void losesAPushToThePortOfADroppedMapping() throws Exception {
+        startFleet("{}");
+        runStep("{action: disconnect_devices, devices: all, mode: reset, downtime_s: 0.01}", null);
+        awaitCondition(() -> node.countChangedAddresses() == DEVICE_COUNT);
+
+        node.pushToFirstAddresses(createState(3, Action.RELEASE));
+        curtailAll(2);
+        stopFleet();
+
+        assertThat(readRows(HistoryTables.DEVICE_LOG))
+                .filteredOn(row -> row.command() != null && row.command().index() == 3)
+                .extracting(DeviceLogRow::kind)
+                .containsOnly(TRANSMITTED);
+    }
+
+    @Test
     void resumesAfterARebootAndStopsAtALocalOptOut() throws Exception {
         startFleet("{}");
         curtailAll(2);

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.fleet;
 
+import com.google.common.collect.Maps;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.Command;
@@ -54,6 +55,7 @@ final class TestNode implements AutoCloseable {
     private final Map<Integer, SocketAddress> addresses = new HashMap<>();
     private final Map<Integer, Map<Long, Integer>> readings = new HashMap<>();
     private final Set<Integer> handshakeDevices = new HashSet<>();
+    private final Map<Integer, SocketAddress> firstAddresses = new HashMap<>();
     private final Population population;
     private DesiredState state = DesiredState.createIdle(new SequenceNumber(1, 1));
 
@@ -78,10 +80,24 @@ final class TestNode implements AutoCloseable {
     /** Sets the state, and pushes it once to each device. */
     synchronized void pushState(DesiredState newState) throws IOException {
         state = newState;
-        for (var entry : addresses.entrySet()) {
-            endpoint.writePush(entry.getKey(), entry.getKey(), createCommand(), output);
+        sendPushes(state, addresses);
+    }
+
+    private void sendPushes(DesiredState pushedState, Map<Integer, SocketAddress> destinations) throws IOException {
+        for (var entry : destinations.entrySet()) {
+            endpoint.writePush(entry.getKey(), entry.getKey(), createCommand(pushedState), output);
             sendOutput(deviceSocket, entry.getValue());
         }
+    }
+
+    /** Pushes {@code pushedState}, which no sync reply repeats, to the address of each device's first sync. */
+    synchronized void pushToFirstAddresses(DesiredState pushedState) throws IOException {
+        sendPushes(pushedState, firstAddresses);
+    }
+
+    /** Counts the devices whose last sync came from another address than their first. */
+    synchronized long countChangedAddresses() {
+        return Maps.difference(firstAddresses, addresses).entriesDiffering().size();
     }
 
     /** Returns watt-hours by interval start. */
@@ -130,8 +146,10 @@ final class TestNode implements AutoCloseable {
         int device = header.getDeviceIndex();
         return switch (isBacklog ? backlogEndpoint.verifyDatagram(header) : endpoint.verifyDatagram(header, device)) {
             case FromDevice.Sync sync -> {
+                firstAddresses.putIfAbsent(device, packet.getSocketAddress());
                 addresses.put(device, packet.getSocketAddress());
-                var reply = new SyncReply.Current(ReferenceClock.getMicros() / 1000, createCommand(), CREDIT, null);
+                var reply =
+                        new SyncReply.Current(ReferenceClock.getMicros() / 1000, createCommand(state), CREDIT, null);
                 yield endpoint.writeSyncReply(sync.handle(), device, reply, output);
             }
             case FromDevice.Upload upload ->
@@ -152,7 +170,7 @@ final class TestNode implements AutoCloseable {
         return new UploadReply(chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), CREDIT);
     }
 
-    private Command createCommand() {
+    private static Command createCommand(DesiredState state) {
         return new Command(state, ReferenceClock.getMicros() / 1000 + 600_000);
     }
 

@@ -26,6 +26,12 @@ public final class HomeLink {
     private final float lossAfterDelivery;
     private final float lossAfterLoss;
     private final int mappingTimeoutMillis;
+    private final RandomStream portChangeRandom;
+    private final float meanPortChangeIntervalMillis;
+    private long lastPortChangeMillis;
+    /** 0 until the first datagram. */
+    private long nextPortChangeMillis;
+
     private boolean wasUplinkLoss;
     private boolean wasDownlinkLoss;
     private long uplinkIdleMicros;
@@ -39,11 +45,22 @@ public final class HomeLink {
         lossAfterDelivery = loss == 1 ? 1 : (float) (loss * (1 - lossAfterLoss) / (1 - loss));
         Distribution timeout = settings.idleMappingTimeoutSeconds();
         mappingTimeoutMillis = timeout == null ? Integer.MAX_VALUE : (int) (1000 * timeout.drawValue(random));
+        portChangeRandom = new RandomStream(seed, home, "port_change");
+        meanPortChangeIntervalMillis = (float) (3_600_000 / settings.portChangeRatePerHour());
     }
 
-    /** Returns how long the router lets a node's datagrams through after the device last sent to that node. */
-    public int getMappingTimeoutMillis() {
-        return mappingTimeoutMillis;
+    /**
+     * Returns the positive time before which a mapping's last refresh no longer counts, because the mapping has timed
+     * out or the router has dropped all its mappings since. {@code nowMillis} must not decrease between calls.
+     */
+    public long findEarliestMappingMillis(long nowMillis) {
+        while (nextPortChangeMillis <= nowMillis) {
+            lastPortChangeMillis = nextPortChangeMillis == 0 ? nowMillis : nextPortChangeMillis;
+            // The conversion saturates when the rate is 0.
+            nextPortChangeMillis = (long) Math.ceil(
+                    (double) lastPortChangeMillis + meanPortChangeIntervalMillis * portChangeRandom.nextExponential());
+        }
+        return Math.max(lastPortChangeMillis, nowMillis - mappingTimeoutMillis);
     }
 
     /** Queues a datagram for the uplink. Returns when its last bit has been sent, or {@link #DROPPED}. */

@@ -45,7 +45,7 @@ public final class SharedSockets implements Closeable {
     /** Receives datagrams from ports that some device has sent to. */
     public interface Receiver {
         /** {@code array} is valid only during the call. */
-        void receiveDatagram(ServerPort source, byte[] array, int length);
+        void receiveDatagram(ServerPort source, int socketIndex, byte[] array, int length);
     }
 
     /**
@@ -73,6 +73,10 @@ public final class SharedSockets implements Closeable {
         }
     }
 
+    public int getSocketCount() {
+        return channels.size();
+    }
+
     public ServerPort resolvePort(NodeAddress node, MessageKind kind) {
         Map<NodeAddress, ServerPort> ports = kind == MessageKind.BACKLOG_UPLOAD ? backlogPorts : devicePorts;
         ServerPort port = ports.get(node);
@@ -88,11 +92,11 @@ public final class SharedSockets implements Closeable {
         return port;
     }
 
-    /** Sends from the socket that {@code deviceSlot} always uses. A datagram that the kernel refuses is lost. */
-    public void sendDatagram(int deviceSlot, ServerPort destination, byte[] datagram) {
+    /** A datagram that the kernel refuses is lost. */
+    public void sendDatagram(int socketIndex, ServerPort destination, byte[] datagram) {
         sendBuffer.clear().put(datagram).flip();
         try {
-            if (channels.get(deviceSlot % channels.size()).send(sendBuffer, destination.address()) > 0) {
+            if (channels.get(socketIndex).send(sendBuffer, destination.address()) > 0) {
                 sentCount++;
                 return;
             }
@@ -106,8 +110,8 @@ public final class SharedSockets implements Closeable {
     public boolean pollDatagrams(Receiver receiver) {
         boolean hasMore = false;
         try {
-            for (DatagramChannel channel : channels) {
-                hasMore |= pollChannel(channel, receiver);
+            for (int socketIndex = 0; socketIndex < channels.size(); socketIndex++) {
+                hasMore |= pollChannel(socketIndex, receiver);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -126,7 +130,8 @@ public final class SharedSockets implements Closeable {
         }
     }
 
-    private boolean pollChannel(DatagramChannel channel, Receiver receiver) throws IOException {
+    private boolean pollChannel(int socketIndex, Receiver receiver) throws IOException {
+        DatagramChannel channel = channels.get(socketIndex);
         for (int count = 0; count < MAX_DATAGRAMS_PER_POLL; count++) {
             SocketAddress address = channel.receive(receiveBuffer.clear());
             if (address == null) {
@@ -137,7 +142,7 @@ public final class SharedSockets implements Closeable {
                 int length = receiveBuffer.position();
                 receiveBuffer.get(0, receiveArray, 0, length);
                 receivedCount++;
-                receiver.receiveDatagram(source, receiveArray, length);
+                receiver.receiveDatagram(source, socketIndex, receiveArray, length);
             }
         }
         return true;

@@ -32,7 +32,7 @@ final class AccessNetwork {
     AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount) {
         this.loop = loop;
         this.sockets = sockets;
-        mappings = new RouterMappings(deviceCount);
+        mappings = new RouterMappings(deviceCount, sockets.getSocketCount());
     }
 
     /** @param confirmed the command to log as confirmed if the datagram leaves the link */
@@ -42,21 +42,27 @@ final class AccessNetwork {
             MessageKind kind,
             ByteWriter datagram,
             @Nullable LoggedCommand confirmed) {
-        ServerPort port = sockets.resolvePort(node, kind);
-        mappings.refreshMapping(device.slot, port.number(), loop.getNowMillis());
         long sentMicros = device.link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
         int copyCount = sentMicros == HomeLink.DROPPED ? 0 : device.link.drawUplinkCopyCount();
+        if (copyCount == 0) {
+            return; // Every loss is taken to precede the router, so it refreshes no mapping.
+        }
+        ServerPort port = sockets.resolvePort(node, kind);
+        long nowMillis = loop.getNowMillis();
+        int socketIndex = mappings.refreshMapping(
+                device.slot, port.number(), device.link.findEarliestMappingMillis(nowMillis), nowMillis);
+        byte[] bytes = datagram.toByteArray();
         for (int copy = 0; copy < copyCount; copy++) {
-            startTransit(
-                    new ToServer(device, port, datagram.toByteArray(), confirmed), Direction.TO_SERVER, sentMicros);
+            startTransit(new ToServer(device, port, socketIndex, bytes, confirmed), Direction.TO_SERVER, sentMicros);
         }
     }
 
-    void receiveDatagram(SimulatedDevice device, ServerPort source, byte[] array, int length) {
+    void receiveDatagram(SimulatedDevice device, ServerPort source, int socketIndex, byte[] array, int length) {
         FromNode message = device.inspectDatagram(array, length);
         if (message != null && device.isLinkUp()) {
             for (int copy = device.link.drawDownlinkCopyCount(); copy > 0; copy--) {
-                startTransit(new ToDevice(device, source, message), Direction.TO_DEVICE, loop.getNowMicros());
+                startTransit(
+                        new ToDevice(device, source, socketIndex, message), Direction.TO_DEVICE, loop.getNowMicros());
             }
         }
     }
@@ -152,12 +158,19 @@ final class AccessNetwork {
 
     private final class ToServer extends Transit {
         private final ServerPort destination;
+        private final int socketIndex;
         private final byte[] datagram;
         private final @Nullable LoggedCommand confirmed;
 
-        ToServer(SimulatedDevice device, ServerPort destination, byte[] datagram, @Nullable LoggedCommand confirmed) {
+        ToServer(
+                SimulatedDevice device,
+                ServerPort destination,
+                int socketIndex,
+                byte[] datagram,
+                @Nullable LoggedCommand confirmed) {
             super(device);
             this.destination = destination;
+            this.socketIndex = socketIndex;
             this.datagram = datagram;
             this.confirmed = confirmed;
         }
@@ -167,36 +180,38 @@ final class AccessNetwork {
             if (confirmed != null) {
                 device.recorder.logConfirmed(confirmed);
             }
-            sockets.sendDatagram(device.slot, destination, datagram);
+            sockets.sendDatagram(socketIndex, destination, datagram);
         }
 
         @Override
         Transit createCopy() {
-            return new ToServer(device, destination, datagram, confirmed);
+            return new ToServer(device, destination, socketIndex, datagram, confirmed);
         }
     }
 
     private final class ToDevice extends Transit {
         private final ServerPort source;
+        private final int socketIndex;
         private final FromNode message;
 
-        ToDevice(SimulatedDevice device, ServerPort source, FromNode message) {
+        ToDevice(SimulatedDevice device, ServerPort source, int socketIndex, FromNode message) {
             super(device);
             this.source = source;
+            this.socketIndex = socketIndex;
             this.message = message;
         }
 
         @Override
         void deliverMessage() {
-            long earliestMillis = loop.getNowMillis() - device.link.getMappingTimeoutMillis();
-            if (mappings.hasMapping(device.slot, source.number(), earliestMillis)) {
+            long earliestMillis = device.link.findEarliestMappingMillis(loop.getNowMillis());
+            if (mappings.hasMapping(device.slot, source.number(), socketIndex, earliestMillis)) {
                 device.receiveMessage(message);
             }
         }
 
         @Override
         Transit createCopy() {
-            return new ToDevice(device, source, message);
+            return new ToDevice(device, source, socketIndex, message);
         }
     }
 }

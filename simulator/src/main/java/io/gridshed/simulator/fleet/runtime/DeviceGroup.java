@@ -8,6 +8,7 @@ import io.gridshed.simulator.fleet.FleetProgress;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.HomeOutages;
+import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.ServerPort;
 import io.gridshed.simulator.fleet.link.SharedSockets;
 import io.gridshed.simulator.fleet.population.Population;
@@ -66,7 +67,8 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         definition = blueprint.options().population().getDefinition();
         var log = new GroupLog(blueprint.options().history(), groupNumber);
         sockets = new SharedSockets(
-                Math.max(MIN_SOCKET_COUNT, deviceNumbers.length / DEVICES_PER_SOCKET),
+                Math.clamp(
+                        deviceNumbers.length / DEVICES_PER_SOCKET, MIN_SOCKET_COUNT, RouterMappings.MAX_SOCKET_COUNT),
                 blueprint.credentials().listHosts());
         context = new GroupContext(
                 loop,
@@ -241,11 +243,11 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         }
     }
 
-    private void receiveDatagram(ServerPort source, byte[] array, int length) {
+    private void receiveDatagram(ServerPort source, int socketIndex, byte[] array, int length) {
         long slot = context.agents().readConnectionId(array, 0, length);
         if (slot >= 0 && slot < devices.length) {
             loop.updateTime();
-            context.network().receiveDatagram(devices[(int) slot], source, array, length);
+            context.network().receiveDatagram(devices[(int) slot], source, socketIndex, array, length);
         }
     }
 

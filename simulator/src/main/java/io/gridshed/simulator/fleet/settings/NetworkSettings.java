@@ -17,16 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lossBurstLengthMean mean number of consecutive losses; 1 or absent makes losses independent
  * @param idleMappingTimeoutSeconds drawn once per home; null if routers never drop a mapping
+ * @param portChangeRatePerHour how often a router drops all its mappings without cause; by default 0.2 if mappings
+ *     expire, and otherwise 0
  */
 public record NetworkSettings(
         List<LinkClass> deviceLinks,
         double lossBurstLengthMean,
         @JsonProperty("idle_mapping_timeout_s") @Nullable Distribution idleMappingTimeoutSeconds,
+        @JsonProperty("port_change_rate_per_h") Double portChangeRatePerHour,
         @Nullable Outages deviceOutages,
         @JsonProperty("center_region_round_trip_ms") Map<String, Double> centerRegionRoundTripMillis,
         @JsonProperty("intra_site_round_trip_ms") double intraSiteRoundTripMillis) {
+    private static final double DEFAULT_PORT_CHANGE_RATE_PER_HOUR = 0.2;
+    private static final double MAX_PORT_CHANGE_RATE_PER_HOUR = 3600;
+
     public static final NetworkSettings DEFAULT =
-            new NetworkSettings(List.of(LinkClass.IDEAL), 1, null, null, Map.of(), 0);
+            new NetworkSettings(List.of(LinkClass.IDEAL), 1, null, 0.0, null, Map.of(), 0);
 
     public NetworkSettings {
         deviceLinks = List.copyOf(requireNonNullElse(deviceLinks, List.of(LinkClass.IDEAL)));
@@ -38,6 +44,13 @@ public record NetworkSettings(
         if (idleMappingTimeoutSeconds != null) {
             checkNonNegative("idle_mapping_timeout_s", idleMappingTimeoutSeconds.getMinimum());
         }
+        portChangeRatePerHour = requireNonNullElse(
+                portChangeRatePerHour, idleMappingTimeoutSeconds == null ? 0 : DEFAULT_PORT_CHANGE_RATE_PER_HOUR);
+        checkArgument(
+                portChangeRatePerHour >= 0 && portChangeRatePerHour <= MAX_PORT_CHANGE_RATE_PER_HOUR,
+                "port_change_rate_per_h=%s must be between 0 and %s",
+                portChangeRatePerHour,
+                MAX_PORT_CHANGE_RATE_PER_HOUR);
         centerRegionRoundTripMillis = Map.copyOf(requireNonNullElse(centerRegionRoundTripMillis, Map.of()));
         centerRegionRoundTripMillis.forEach(
                 (region, millis) -> checkNonNegative("center_region_round_trip_ms." + region, millis));

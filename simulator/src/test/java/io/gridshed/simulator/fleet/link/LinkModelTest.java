@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.gridshed.simulator.fleet.FleetFixtures;
 import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
@@ -65,17 +66,38 @@ class LinkModelTest {
 
     @Test
     void keepsOneMappingPerDeviceAndEndpoint() {
-        var mappings = new RouterMappings(2);
-        mappings.refreshMapping(0, 1, 1000);
-        mappings.refreshMapping(0, 2, 1000);
-        mappings.refreshMapping(0, 1, 5000);
+        var mappings = new RouterMappings(2, 4);
+        int firstSocket = mappings.refreshMapping(0, 1, 1, 1000);
+        int secondSocket = mappings.refreshMapping(0, 2, 1, 1000);
+        assertThat(mappings.refreshMapping(0, 1, 1000, 5000)).isEqualTo(firstSocket);
 
-        assertThat(mappings.hasMapping(0, 1, 2000)).isTrue();
-        assertThat(mappings.hasMapping(0, 2, 2000)).isFalse();
-        assertThat(mappings.hasMapping(0, 3, 0)).isFalse();
-        assertThat(mappings.hasMapping(1, 1, 0)).isFalse();
+        assertThat(mappings.hasMapping(0, 1, firstSocket, 2000)).isTrue();
+        assertThat(mappings.hasMapping(0, 2, secondSocket, 2000)).isFalse();
+        assertThat(mappings.hasMapping(0, 3, firstSocket, 1)).isFalse();
+        assertThat(mappings.hasMapping(1, 1, firstSocket, 1)).isFalse();
         mappings.clearMappings(0);
-        assertThat(mappings.hasMapping(0, 1, 0)).isFalse();
+        assertThat(mappings.hasMapping(0, 1, firstSocket, 1)).isFalse();
+        assertThat(mappings.refreshMapping(0, 1, 1, 6000)).isNotEqualTo(firstSocket);
+    }
+
+    @Test
+    void dropsDatagramsToThePortOfAnExpiredMapping() {
+        var mappings = new RouterMappings(1, 4);
+        int oldSocket = mappings.refreshMapping(0, 1, 1, 1000);
+        int newSocket = mappings.refreshMapping(0, 1, 1001, 31_001);
+
+        assertThat(mappings.hasMapping(0, 1, oldSocket, 1001)).isFalse();
+        assertThat(mappings.hasMapping(0, 1, newSocket, 1001)).isTrue();
+    }
+
+    @Test
+    void changesPortsWithoutCauseByDefaultIfMappingsExpire() {
+        assertThat(countHomesWithPortChangeInOneHour("{}")).isZero();
+        assertThat(countHomesWithPortChangeInOneHour("{idle_mapping_timeout_s: 7200, port_change_rate_per_h: 0}"))
+                .isZero();
+        // 1 - exp(-0.2) of 10,000 homes is 1,813.
+        assertThat(countHomesWithPortChangeInOneHour("{idle_mapping_timeout_s: 7200}"))
+                .isBetween(1700L, 1930L);
     }
 
     @Test
@@ -116,7 +138,17 @@ class LinkModelTest {
     }
 
     private static HomeLink createLink(double burstLengthMean) {
-        var settings = new NetworkSettings(List.of(LINK_CLASS), burstLengthMean, null, null, Map.of(), 0);
+        var settings = new NetworkSettings(List.of(LINK_CLASS), burstLengthMean, null, 0.0, null, Map.of(), 0);
         return new HomeLink(1, 0, settings, LINK_CLASS);
+    }
+
+    private static long countHomesWithPortChangeInOneHour(String networkYaml) {
+        NetworkSettings settings = FleetFixtures.parseYaml(networkYaml, NetworkSettings.class);
+        long startMillis = 1_800_000_000_000L;
+        return IntStream.range(0, 10_000)
+                .mapToObj(home -> new HomeLink(1, home, settings, LINK_CLASS))
+                .filter(link -> link.findEarliestMappingMillis(startMillis) <= startMillis
+                        && link.findEarliestMappingMillis(startMillis + 3_600_000) > startMillis)
+                .count();
     }
 }
