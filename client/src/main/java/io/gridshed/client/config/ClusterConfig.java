@@ -153,11 +153,7 @@ public record ClusterConfig(
     public static NodeList createNodeList(List<NodeConfig> nodes, String region) {
         List<NodeAddress> addresses = nodes.stream()
                 .filter(node -> node.site().equals(region))
-                .map(node -> new NodeAddress(
-                        node.publicHost(),
-                        node.getPort(NodePort.DEVICE_UDP),
-                        node.getPort(NodePort.BACKLOG_UDP),
-                        node.getPort(NodePort.MQTT)))
+                .map(NodeConfig::toNodeAddress)
                 .toList();
         try {
             return new NodeList(addresses);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.gridshed.protocol.message.NodeAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
@@ -59,6 +60,12 @@ public record NodeConfig(
 
     public InetSocketAddress getBindAddress(NodePort port) {
         return new InetSocketAddress(bindHost, getPort(port));
+    }
+
+    /** Returns where devices reach the node. */
+    public NodeAddress toNodeAddress() {
+        return new NodeAddress(
+                publicHost, getPort(NodePort.DEVICE_UDP), getPort(NodePort.BACKLOG_UDP), getPort(NodePort.MQTT));
     }
 
     /** Returns the base address of the node's operator API. */

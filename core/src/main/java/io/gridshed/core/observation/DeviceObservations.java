@@ -5,12 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * What a node knows about each device of its region, by {@code deviceIndex}, in 32 bytes per device.
+ * What a node knows about the devices that it serves or is a replica of, by {@code deviceIndex}, in 36 bytes for each.
+ * Any other device appears as never heard, so a question about the region needs a query of all nodes.
  *
- * <p>This is soft state: it is not replicated through the log, is empty after a restart, and refills within one
- * keepalive interval. Each gateway records its own devices and the digests of the other nodes. Times are epoch
+ * <p>This is soft state: it is not replicated through the log, and is empty after a restart. Each gateway records its own
+ * devices and the digests that other nodes send it. Times are epoch
  * milliseconds of region time. A sequence index is the log index of a sequence number that this region issued.
  *
  * <p>Any thread may read and write, without locks. Every field only advances, so duplicated and reordered updates are
@@ -19,6 +23,16 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class DeviceObservations {
     /** The last-heard time of a device that was never heard, and the index of one that confirmed nothing. */
     public static final long NONE = 0;
+
+    /** A node index that stands for no node. */
+    public static final int NO_NODE = -1;
+
+    /** The last-heard field holds the time above the indexes of two serving peers, each plus 1, the newer one lowest. */
+    private static final int PEER_BITS = 8;
+
+    private static final int HEARD_SHIFT = 2 * PEER_BITS;
+    private static final long PEER_MASK = (1 << PEER_BITS) - 1;
+    private static final long PEERS_MASK = (1 << HEARD_SHIFT) - 1;
 
     private static final int PAGE_SHIFT = 14;
     private static final int PAGE_DEVICE_COUNT = 1 << PAGE_SHIFT;
@@ -32,7 +46,58 @@ public final class DeviceObservations {
 
     private final AtomicReferenceArray<AtomicLongArray> pages = new AtomicReferenceArray<>(PAGE_COUNT);
 
+    private final IntPredicate isExpected;
+    private final DenseSlots slots;
+
     private volatile BitSet disqualifiedDevices = new BitSet();
+
+    /** Creates the observations of a node that serves every device. */
+    public DeviceObservations() {
+        this(_ -> true);
+    }
+
+    /** @param isExpected whether a device uses this node while no node or link has failed */
+    public DeviceObservations(IntPredicate isExpected) {
+        this.isExpected = isExpected;
+        slots = new DenseSlots(isExpected);
+    }
+
+    /** Returns whether the device uses this node while no node or link has failed. */
+    public boolean isExpected(int deviceIndex) {
+        return isExpected.test(deviceIndex);
+    }
+
+    /** Returns a new bitmap of the devices that pass {@code filter} and have an observation. */
+    public RoaringBitmap findObservedDevices(IntPredicate filter) {
+        return RoaringBitmap.bitmapOfUnordered(IntStream.range(0, slots.getSlotCount())
+                .map(slots::getKey)
+                .filter(filter)
+                .filter(deviceIndex ->
+                        getLastHeardMillis(deviceIndex) != NONE || getConfirmedIndex(deviceIndex) != NONE)
+                .toArray());
+    }
+
+    /** Returns the other node that last reported a message of the device, or {@link #NO_NODE}. */
+    public int getServingPeer(int deviceIndex) {
+        return (int) (getField(deviceIndex, LAST_HEARD_FIELD) & PEER_MASK) - 1;
+    }
+
+    /** Records that another node heard the device. Returns false if it was one of the last two peers that did. */
+    public boolean recordServingPeer(int deviceIndex, int nodeIndex) {
+        int slot = slots.getSlot(deviceIndex);
+        AtomicLongArray page = getPage(slot);
+        int offset = getOffset(slot, LAST_HEARD_FIELD);
+        while (true) {
+            long current = page.getAcquire(offset);
+            if ((current & PEER_MASK) == nodeIndex + 1) {
+                return false;
+            }
+            long updated = (current & ~PEERS_MASK) | (current & PEER_MASK) << PEER_BITS | (nodeIndex + 1);
+            if (page.compareAndSet(offset, current, updated)) {
+                return ((current >> PEER_BITS) & PEER_MASK) != nodeIndex + 1;
+            }
+        }
+    }
 
     /** Returns whether the device's recent readings show a faulty meter. */
     public boolean isDisqualified(int deviceIndex) {
@@ -46,7 +111,7 @@ public final class DeviceObservations {
 
     /** Returns when any node last received an authenticated message from the device, or {@link #NONE}. */
     public long getLastHeardMillis(int deviceIndex) {
-        return getField(deviceIndex, LAST_HEARD_FIELD);
+        return getField(deviceIndex, LAST_HEARD_FIELD) >> HEARD_SHIFT;
     }
 
     /** Returns the highest sequence index that the device reported as applied, or {@link #NONE}. */
@@ -69,12 +134,12 @@ public final class DeviceObservations {
 
     /** Records an authenticated message received at {@code heardMillis}. */
     public void recordContact(int deviceIndex, long heardMillis) {
-        advanceField(deviceIndex, LAST_HEARD_FIELD, heardMillis);
+        advanceField(deviceIndex, LAST_HEARD_FIELD, heardMillis << HEARD_SHIFT, PEERS_MASK);
     }
 
     /** Records that the device applied the state with {@code appliedIndex}. */
     public void recordConfirmation(int deviceIndex, long appliedIndex) {
-        advanceField(deviceIndex, CONFIRMED_INDEX_FIELD, appliedIndex);
+        advanceField(deviceIndex, CONFIRMED_INDEX_FIELD, appliedIndex, 0);
     }
 
     /**
@@ -83,37 +148,38 @@ public final class DeviceObservations {
      */
     public void recordMeasurement(int deviceIndex, long measurement, long appliedIndex) {
         if (appliedIndex >= getMeasuredIndex(deviceIndex)) {
-            advanceField(deviceIndex, MEASUREMENT_FIELD, measurement);
-            advanceField(deviceIndex, MEASURED_INDEX_FIELD, appliedIndex);
+            advanceField(deviceIndex, MEASUREMENT_FIELD, measurement, 0);
+            advanceField(deviceIndex, MEASURED_INDEX_FIELD, appliedIndex, 0);
         }
     }
 
     private long getField(int deviceIndex, int field) {
-        AtomicLongArray page = pages.getAcquire(getPageIndex(deviceIndex));
-        return page == null ? NONE : page.getAcquire(getOffset(deviceIndex, field));
+        checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
+        int slot = slots.findSlot(deviceIndex);
+        AtomicLongArray page = slot == DenseSlots.NOT_FOUND ? null : pages.getAcquire(slot >>> PAGE_SHIFT);
+        return page == null ? NONE : page.getAcquire(getOffset(slot, field));
     }
 
-    private void advanceField(int deviceIndex, int field, long value) {
-        int pageIndex = getPageIndex(deviceIndex);
-        if (pages.getAcquire(pageIndex) == null) {
-            pages.compareAndSet(pageIndex, null, new AtomicLongArray(PAGE_DEVICE_COUNT * FIELD_COUNT));
-        }
-        AtomicLongArray page = pages.getAcquire(pageIndex);
-        int offset = getOffset(deviceIndex, field);
+    /** Raises a field to {@code value}, and keeps its bits in {@code retainedMask}. */
+    private void advanceField(int deviceIndex, int field, long value, long retainedMask) {
+        int slot = slots.getSlot(deviceIndex);
+        AtomicLongArray page = getPage(slot);
+        int offset = getOffset(slot, field);
         long current = page.getAcquire(offset);
-        while (current < value && !page.compareAndSet(offset, current, value)) {
+        while (current < value && !page.compareAndSet(offset, current, value | (current & retainedMask))) {
             current = page.getAcquire(offset);
         }
     }
 
-    private static int getPageIndex(int deviceIndex) {
-        int pageIndex = deviceIndex >>> PAGE_SHIFT;
-        checkArgument(
-                pageIndex < PAGE_COUNT, "deviceIndex=%s is outside [0, %s)", deviceIndex, PAGE_COUNT << PAGE_SHIFT);
-        return pageIndex;
+    private AtomicLongArray getPage(int slot) {
+        int pageIndex = slot >>> PAGE_SHIFT;
+        if (pages.getAcquire(pageIndex) == null) {
+            pages.compareAndSet(pageIndex, null, new AtomicLongArray(PAGE_DEVICE_COUNT * FIELD_COUNT));
+        }
+        return pages.getAcquire(pageIndex);
     }
 
-    private static int getOffset(int deviceIndex, int field) {
-        return (deviceIndex & (PAGE_DEVICE_COUNT - 1)) * FIELD_COUNT + field;
+    private static int getOffset(int slot, int field) {
+        return (slot & (PAGE_DEVICE_COUNT - 1)) * FIELD_COUNT + field;
     }
 }

@@ -48,8 +48,9 @@ public final class GatewayCore {
         layout = new ShardLayout(
                 settings.shardCount() > 0
                         ? settings.shardCount()
-                        : Math.clamp(processorCount * 2 / 3, 1, MAX_AUTOMATIC_SHARD_COUNT));
-        backlogLayout = new ShardLayout(settings.backlogThreadCount());
+                        : Math.clamp(processorCount * 2 / 3, 1, MAX_AUTOMATIC_SHARD_COUNT),
+                dependencies.observations()::isExpected);
+        backlogLayout = new ShardLayout(settings.backlogThreadCount(), _ -> false);
         barriers = new BarrierScheduler(
                 dependencies.control(), dependencies.timeSource(), settings.barrierIntervalMs(), counters);
         credits = new BacklogCreditAllocator(dependencies.readingSink());

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.core.observation.DenseSlots;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DeviceStatus;
@@ -89,10 +90,9 @@ public final class GatewayShard implements Worker {
 
     /** Such a device has short timeouts, and would give up its session if it had to wait for a burst. */
     private boolean isReturning(int deviceIndex) {
-        return sessions.isReturning(
-                core.getLayout().getSlot(deviceIndex),
-                core.getSettings().silentSessionS() / 2,
-                core.getMonotonicMillis());
+        int slot = core.getLayout().findSlot(deviceIndex);
+        return slot != DenseSlots.NOT_FOUND
+                && sessions.isReturning(slot, core.getSettings().silentSessionS() / 2, core.getMonotonicMillis());
     }
 
     @Override
@@ -205,8 +205,11 @@ public final class GatewayShard implements Worker {
                 holdEndMillis = nowMillis + BURST_HOLD_MILLIS;
             }
             deviceIndexes.forEach((int deviceIndex) -> {
-                if (layout.getShardIndex(deviceIndex) == shardIndex) {
-                    pushes.handleCommandChange(layout.getSlot(deviceIndex));
+                int slot = layout.getShardIndex(deviceIndex) == shardIndex
+                        ? layout.findSlot(deviceIndex)
+                        : DenseSlots.NOT_FOUND;
+                if (slot != DenseSlots.NOT_FOUND) {
+                    pushes.handleCommandChange(slot);
                 }
             });
         }

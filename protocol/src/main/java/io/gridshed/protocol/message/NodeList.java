@@ -15,6 +15,9 @@ public final class NodeList {
     /** The longest text form, which keeps a sync reply within one datagram. */
     public static final int MAX_TEXT_LENGTH = 1100;
 
+    /** The mask of {@link #rankNodes} that admits every node. */
+    public static final int ALL_NODES = -1;
+
     private final List<NodeAddress> nodes;
     private final long[] nodeHashes;
     private final String text;
@@ -57,21 +60,41 @@ public final class NodeList {
      * removing a node changes no other node's relative rank.
      */
     public NodeAddress getRankedNode(String deviceId, int rank) {
+        if (rank < 0 || rank >= nodes.size()) {
+            throw new IllegalArgumentException("rank=" + rank + " is not below nodeCount=" + nodes.size());
+        }
+        return nodes.get(rankNodes(deviceId, ALL_NODES, rank + 1)[rank]);
+    }
+
+    /**
+     * Returns the indexes in {@link #getNodes} of the device's highest-ranked nodes, highest first.
+     *
+     * @param nodeMask has a bit for the index of each node to consider
+     */
+    public int[] rankNodes(String deviceId, int nodeMask, int maxCount) {
         long deviceHash = computeCrc32(deviceId) << 32;
-        for (int candidate = 0; candidate < nodeHashes.length; candidate++) {
-            long weight = mixBits(deviceHash | nodeHashes[candidate]);
-            int higherCount = 0;
-            for (int other = 0; other < nodeHashes.length; other++) {
-                long otherWeight = mixBits(deviceHash | nodeHashes[other]);
-                if (otherWeight > weight || (otherWeight == weight && other < candidate)) {
-                    higherCount++;
+        int remainingMask = nodeMask & (-1 >>> (Integer.SIZE - nodeHashes.length));
+        var nodeIndexes = new int[Math.min(maxCount, Integer.bitCount(remainingMask))];
+        for (int rank = 0; rank < nodeIndexes.length; rank++) {
+            int bestIndex = Integer.numberOfTrailingZeros(remainingMask);
+            long bestWeight = Long.MIN_VALUE;
+            for (int mask = remainingMask; mask != 0; mask &= mask - 1) {
+                int nodeIndex = Integer.numberOfTrailingZeros(mask);
+                long weight = mixBits(deviceHash | nodeHashes[nodeIndex]);
+                if (weight > bestWeight) {
+                    bestWeight = weight;
+                    bestIndex = nodeIndex;
                 }
             }
-            if (higherCount == rank) {
-                return nodes.get(candidate);
-            }
+            nodeIndexes[rank] = bestIndex;
+            remainingMask &= ~(1 << bestIndex);
         }
-        throw new IllegalArgumentException("rank=" + rank + " is not below nodeCount=" + nodes.size());
+        return nodeIndexes;
+    }
+
+    /** Returns the CRC-32 of a node's address, which determines the node's rank for every device. */
+    public int getNodeHash(int nodeIndex) {
+        return (int) nodeHashes[nodeIndex];
     }
 
     private static long computeCrc32(String value) {
