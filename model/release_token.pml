@@ -42,7 +42,7 @@ bit token_ends_every_older_curtailment = 1;
 #define HAS_TOKEN(position) (position <= head && !states[position].is_curtailment)
 #endif
 
-#ifdef BUG_TOKEN_WITHOUT_EPOCH /* token_ends_only_older_curtailment */
+#ifdef BUG_TOKEN_WITHOUT_EPOCH /* p1_no_curtailment_below_confirmed_release */
 #define IS_NEWER(number) (number > lower_bound || number % EPOCH_UNIT > lower_bound % EPOCH_UNIT)
 #else
 #define IS_NEWER(number) (number > lower_bound)

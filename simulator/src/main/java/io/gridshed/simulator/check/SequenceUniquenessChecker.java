@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** P2: all rows of a device that carry one sequence number, delivered or lost, carry the same content. */
 final class SequenceUniquenessChecker extends PromiseChecker {
-    private static final int ENTRY_LENGTH = 3;
+    private static final int ENTRY_LENGTH = 4;
 
-    /** For each device, the epoch, index and content fingerprint of every command seen, in order of appearance. */
+    /** The detail fingerprint of a sequence number that has appeared only in release tokens. */
+    private static final long NO_DETAIL = 0;
+
+    /** For each device, the epoch, index, content fingerprint and detail fingerprint of every command seen. */
     private final long[] @Nullable [] commands;
 
     SequenceUniquenessChecker(RunFacts facts) {
@@ -26,12 +29,16 @@ final class SequenceUniquenessChecker extends PromiseChecker {
             return;
         }
         long fingerprint = computeFingerprint(command);
+        long detail = computeDetailFingerprint(command);
         long[] known = commands[device];
         int length = known == null ? 0 : known.length;
         for (int offset = length - ENTRY_LENGTH; known != null && offset >= 0; offset -= ENTRY_LENGTH) {
             if (command.compareSequence(known[offset], known[offset + 1]) == 0) {
+                if (known[offset + 3] == NO_DETAIL) {
+                    known[offset + 3] = detail;
+                }
                 checkCase(
-                        known[offset + 2] == fingerprint,
+                        known[offset + 2] == fingerprint && (command.isToken() || known[offset + 3] == detail),
                         () -> describeRow(row) + ": an earlier command has this sequence number and other content");
                 return;
             }
@@ -40,16 +47,27 @@ final class SequenceUniquenessChecker extends PromiseChecker {
         extended[length] = command.epoch();
         extended[length + 1] = command.index();
         extended[length + 2] = fingerprint;
+        extended[length + 3] = detail;
         commands[device] = extended;
     }
 
     /** Covers the visible columns too, so that the check does not rest on the simulator's hash alone. */
     private static long computeFingerprint(LoggedCommand command) {
-        long fingerprint = Hashing.farmHashFingerprint64()
-                .hashString(command.contentHash(), StandardCharsets.UTF_8)
-                .asLong();
-        fingerprint = 31 * fingerprint + command.eventId().hashCode();
+        long fingerprint = hashText(command.contentHash());
         fingerprint = 31 * fingerprint + command.expiresAtMicros();
         return 31 * fingerprint + (command.isCurtailment() ? 1 : 0);
+    }
+
+    /** Covers the fields that a release token lacks. */
+    private static long computeDetailFingerprint(LoggedCommand command) {
+        return command.isToken()
+                ? NO_DETAIL
+                : 31 * hashText(command.releaseHash()) + command.eventId().hashCode();
+    }
+
+    private static long hashText(String text) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(text, StandardCharsets.UTF_8)
+                .asLong();
     }
 }

@@ -127,7 +127,7 @@ record ConvergenceChecker(
         boolean isCurtailmentDue = desired.isCurtailment()
                 && desired.notBeforeMillis() <= nowMillis
                 && nowMillis < desired.expiresAtMillis();
-        return describeUnless(desired.equals(home.getAppliedState()), "has not applied its desired state")
+        return describeUnless(home.hasApplied(desired), "has not applied its desired state")
                 .or(() -> describeUnless(
                         home.isCurtailed() == isCurtailmentDue, "has is_curtailed=" + home.isCurtailed()))
                 .or(() -> describeUnless(

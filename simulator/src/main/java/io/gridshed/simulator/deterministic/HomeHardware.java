@@ -9,6 +9,7 @@ import io.gridshed.agent.platform.DevicePlatform;
 import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -38,6 +39,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     private final RangeMap<Long, String> curtailedMicros = TreeRangeMap.create();
     private final ByteWriter commandBuffer = new ByteWriter(PayloadWriter.MAX_DESIRED_STATE_LENGTH);
     private DesiredState appliedState = DesiredState.createIdle(SequenceNumber.ZERO);
+    private boolean isAppliedFromToken;
     private @Nullable DesiredState runningCurtailment;
     private long energyMillijoules;
     private long meteredMillis;
@@ -60,6 +62,12 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
         return appliedState;
     }
 
+    /** Returns whether the device has applied {@code state} or its release token, and nothing since. */
+    final boolean hasApplied(DesiredState state) {
+        return appliedState.equals(
+                isAppliedFromToken ? ReleaseToken.fromState(state).toState() : state);
+    }
+
     final boolean hasReadingBefore(long timeMillis) {
         return !unacknowledgedReadings.headMap(timeMillis).isEmpty();
     }
@@ -70,7 +78,14 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     }
 
     final void recordRow(DeviceLogKind kind, @Nullable DesiredState state, long requestSentMicros) {
-        LoggedCommand command = state == null ? null : LoggedCommand.fromState(state, commandBuffer);
+        appendRow(kind, state == null ? null : LoggedCommand.fromState(state, commandBuffer), requestSentMicros);
+    }
+
+    final void recordToken(DeviceLogKind kind, ReleaseToken token) {
+        appendRow(kind, LoggedCommand.fromToken(token, commandBuffer), 0);
+    }
+
+    private void appendRow(DeviceLogKind kind, @Nullable LoggedCommand command, long requestSentMicros) {
         context.history()
                 .appendRow(
                         HistoryTables.DEVICE_LOG,
@@ -117,7 +132,15 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
                                 && state.expiresAtMillis() > appliedState.expiresAtMillis(),
                         Coverage.LEASE_RENEWED);
         appliedState = state;
+        isAppliedFromToken = false;
         recordRow(DeviceLogKind.APPLIED, state, 0);
+    }
+
+    @Override
+    public final void onTokenApplied(long nowMillis, ReleaseToken token) {
+        appliedState = token.toState();
+        isAppliedFromToken = true;
+        recordToken(DeviceLogKind.APPLIED, token);
     }
 
     @Override

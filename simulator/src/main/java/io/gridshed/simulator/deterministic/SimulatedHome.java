@@ -8,6 +8,7 @@ import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -153,6 +154,11 @@ final class SimulatedHome extends HomeHardware {
     /** Records the command in a datagram that a node has just written, before loss and delay. */
     void recordTransmission(Host sender, byte[] datagram) {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
+        ReleaseToken token = message == null ? null : message.releaseToken();
+        if (token != null && !token.equals(ReleaseToken.NO_RELEASE)) {
+            context.observer().writeTrace(() -> sender.getId() + " sends to " + deviceId + ": " + token);
+            recordToken(DeviceLogKind.TRANSMITTED, token);
+        }
         Command command = findCommand(message);
         if (agent != null && command != null) {
             long sentMillis = message instanceof FromNode.SyncResponse response

@@ -22,7 +22,8 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
                 "device-log",
                 ".csv.gz",
                 "time_us,device_id,kind,epoch,index,event_id,action,expires_at_us,content_hash,request_sent_us",
-                "lag_us");
+                "lag_us",
+                "release_hash");
     }
 
     @Override
@@ -45,6 +46,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
         }
         HistoryTables.writeOptionalTime(writer, row.requestSentMicros());
         HistoryTables.writeOptionalTime(writer, row.lagMicros());
+        writer.addText(command == null ? "" : command.releaseHash());
     }
 
     @Override
@@ -81,6 +83,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
                 cells.get(5).getOptionalText(),
                 isCurtailment,
                 HistoryTables.parseOptionalTime(cells.get(7)),
-                cells.get(8).getOptionalText());
+                cells.get(8).getOptionalText(),
+                cells.get(11).getOptionalText());
     }
 }

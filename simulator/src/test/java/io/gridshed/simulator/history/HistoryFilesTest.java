@@ -34,9 +34,9 @@ class HistoryFilesTest {
             assertThat(new String(input.readAllBytes(), StandardCharsets.UTF_8).lines())
                     .containsExactly(
                             "time_us,device_id,kind,epoch,index,event_id,action,expires_at_us,content_hash,"
-                                    + "request_sent_us,lag_us",
-                            "10,d1,transmitted,2,7,\"peak, \"\"hot\"\"\",curtail,900,ab12,5,",
-                            "11,d1,link_down,,,,,,,,");
+                                    + "request_sent_us,lag_us,release_hash",
+                            "10,d1,transmitted,2,7,\"peak, \"\"hot\"\"\",curtail,900,ab12,5,,",
+                            "11,d1,link_down,,,,,,,,,");
         }
     }
 
