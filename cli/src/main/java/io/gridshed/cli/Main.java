@@ -23,6 +23,7 @@ import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.results.ResultsCommand;
 import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
+import io.gridshed.cli.simulate.SimulateCapacityCommand;
 import io.gridshed.cli.simulate.SimulateCommand;
 import io.gridshed.cli.token.TokenCommand;
 import io.gridshed.client.format.InvalidInputException;
@@ -55,6 +56,7 @@ public final class Main {
             ClusterCommand.class,
             HistoryCommand.class,
             SimulateCommand.class,
+            SimulateCapacityCommand.class,
             ServerCommand.class,
             FleetCommand.class,
             EventCommand.class,

@@ -1,0 +1,152 @@
+package io.gridshed.simulator.capacity;
+
+import static io.gridshed.simulator.capacity.ExperimentRun.CANCEL_COMMIT_SECONDS;
+import static io.gridshed.simulator.capacity.ExperimentRun.ROUND_COMMIT_SECONDS;
+
+import io.gridshed.simulator.fleet.settings.Distribution;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The timelines that the capacity model runs. docs/capacity-model.md describes each. */
+public enum CapacityExperiment {
+    QUIET,
+    STORM_BURST,
+    UNEVEN_STORM,
+    POWER_LOSS,
+    FEEDER_OUTAGE,
+    OVERLOAD;
+
+    /** The demands of {@link #OVERLOAD}, as multiples of the cell's capacity. */
+    public static final List<Integer> DEMAND_FACTORS = List.of(1, 2, 5, 10);
+
+    /** By then the fleet has connected. */
+    private static final double START_SECONDS = 70;
+
+    private static final double OVERLOAD_SECONDS = 10;
+    private static final List<LinkClass> HOME_LINKS =
+            List.of(new LinkClass("home", 1, 0.05, 0.02, new Distribution.LogNormal(40, 400), 1000));
+    private static final List<LinkClass> UNEVEN_LINKS = List.of(
+            new LinkClass("cable", 0.82, 0.02, 0.01, new Distribution.LogNormal(30, 200), 2000),
+            new LinkClass("weak_wifi", 0.15, 0.10, 0.02, new Distribution.LogNormal(70, 1000), 300),
+            new LinkClass("poor_cellular", 0.03, 0.22, 0.04, new Distribution.LogNormal(450, 5000), 24));
+
+    /** Returns the figures by name. {@code trace} takes a line of rates for each simulated second. */
+    public Map<String, Double> runExperiment(CapacityParameters parameters, Consumer<String> trace) {
+        NetworkSettings network = this == UNEVEN_STORM ? createNetwork(UNEVEN_LINKS, 2) : createNetwork(HOME_LINKS, 1);
+        int readingIntervalSeconds = this == QUIET || this == POWER_LOSS ? 60 : 300;
+        var run = new ExperimentRun(new ModelCell(parameters, network, readingIntervalSeconds));
+        run.startTrace(trace);
+        run.cell.runFor(START_SECONDS);
+        switch (this) {
+            case QUIET -> runQuiet(run);
+            case STORM_BURST -> runStormBurst(run);
+            case UNEVEN_STORM -> runUnevenStorm(run);
+            case POWER_LOSS -> runPowerLoss(run);
+            case FEEDER_OUTAGE -> runFeederOutage(run);
+            case OVERLOAD -> runOverload(run);
+        }
+        return run.figures;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    private static NetworkSettings createNetwork(List<LinkClass> links, double lossBurstLength) {
+        return new NetworkSettings(links, lossBurstLength, new Distribution.Uniform(30, 180), 0.2, null, Map.of(), 1);
+    }
+
+    private static void runQuiet(ExperimentRun run) {
+        run.measureRates("idle", 60);
+        run.measureRound("event", 0.3, ROUND_COMMIT_SECONDS, 20);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 30);
+    }
+
+    private static void runStormBurst(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        List<ModelHome> storm = disconnectHomes(cell, 0.53, /* addsBacklog= */ true);
+        cell.runFor(60);
+        long startMillis = cell.getNowMillis();
+        long handshakeCount = run.countHandshakes();
+        run.scheduleReconnects(storm, 0.465, 2);
+        cell.runFor(10);
+        cell.cutLeaderPower();
+        run.measureRound("event", 0.32, ModelCell.ELECTION_SECONDS + ROUND_COMMIT_SECONDS, 15);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 60);
+        run.recordReconnects(storm, startMillis, handshakeCount);
+    }
+
+    private static void runUnevenStorm(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        List<ModelHome> storm = disconnectHomes(cell, 0.53, /* addsBacklog= */ true);
+        cell.runFor(70);
+        run.measureRound("event", 0.6, ROUND_COMMIT_SECONDS, 70);
+        long startMillis = cell.getNowMillis();
+        long handshakeCount = run.countHandshakes();
+        run.scheduleReconnects(storm, 0.5, 3);
+        cell.runFor(6);
+        cell.cutLeaderPower();
+        run.measureRound("amend", 0.35, ModelCell.ELECTION_SECONDS + ROUND_COMMIT_SECONDS, 54);
+        cell.nodes.getFirst().startProcess();
+        cell.runFor(10);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 90);
+        run.recordReconnects(storm, startMillis, handshakeCount);
+    }
+
+    /** The cancel's times count from the return of power. */
+    private static void runPowerLoss(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        run.measureRound("event", 0.3, ROUND_COMMIT_SECONDS, 30);
+        cell.nodes.forEach(ModelNode::cutPower);
+        cell.runFor(16);
+        cell.scheduleAction(10, () -> cell.nodes.forEach(ModelNode::startProcess));
+        long startMillis = cell.getNowMillis();
+        cell.homes.forEach(home -> home.syncedMillis = ModelHome.NEVER);
+        run.measureCancel(12, 120);
+        run.recordDelays("power_to_state", cell.homes, _ -> startMillis, home -> home.syncedMillis);
+    }
+
+    /** Unanswered pushes to devices that have just lost power must not pass for congestion. */
+    private static void runFeederOutage(ExperimentRun run) {
+        var _ = disconnectHomes(run.cell, 0.4, /* addsBacklog= */ false);
+        run.cell.runFor(5);
+        run.measureRound("event", 0.3, ROUND_COMMIT_SECONDS, 20);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 30);
+    }
+
+    /** The links of the homes return in turn, again and again. Each return asks for one sync with each of two nodes. */
+    private static void runOverload(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        CapacityParameters parameters = cell.parameters;
+        double capacityPerSecond = parameters.nodeCount()
+                * Math.min(parameters.linkPacketsPerS(), parameters.shardCores() * 1e6 / ModelThread.EXCHANGE_MICROS);
+        run.figures.put("capacity_exchanges_per_s", capacityPerSecond);
+        run.measureRates("idle", 25);
+        for (int factor : DEMAND_FACTORS) {
+            int returnCount = (int) (factor * capacityPerSecond / 2 / parameters.scale() * OVERLOAD_SECONDS);
+            for (int index = 0; index < returnCount; index++) {
+                cell.scheduleAction(
+                        OVERLOAD_SECONDS * index / returnCount,
+                        cell.homes.get(index % cell.homes.size())::reconnectLink);
+            }
+            String name = "demand_" + factor;
+            cell.runFor(2);
+            run.measureRates(name, OVERLOAD_SECONDS - 2);
+            long endMillis = cell.getNowMillis();
+            cell.runFor(10);
+            run.measureRates(name + "_recovered", 15);
+            run.recordDelays(name + "_end_to_state", cell.homes, _ -> endMillis, home -> home.syncedMillis);
+        }
+    }
+
+    private static List<ModelHome> disconnectHomes(ModelCell cell, double fraction, boolean addsBacklog) {
+        List<ModelHome> homes = cell.sampleHomes(cell.homes, fraction);
+        homes.forEach(home -> home.disconnectLink(addsBacklog));
+        return homes;
+    }
+}

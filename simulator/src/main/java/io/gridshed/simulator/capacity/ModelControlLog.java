@@ -1,0 +1,83 @@
+package io.gridshed.simulator.capacity;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.time.TimeSource;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/** One production state machine with one event, which all nodes of the model read. */
+final class ModelControlLog {
+    private static final String EVENT_ID = "E1";
+
+    final RegionStateMachine state = new RegionStateMachine();
+    private final TimeSource timeSource;
+    private EventSpec event = EventSpec.getDefaultInstance();
+    private int roundCount;
+
+    ModelControlLog(TimeSource timeSource, int deviceCount) {
+        this.timeSource = timeSource;
+        appendEntry(entry -> entry.setInitializeCellId("cell"));
+        appendChange(RegistryChange.newBuilder()
+                .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1)));
+        var enrollment = EnrollDevices.newBuilder();
+        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+            enrollment.addDevices(DeviceRecord.newBuilder()
+                    .setDeviceId(getDeviceId(deviceIndex))
+                    .setRatedWatts(3000));
+        }
+        appendChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
+    }
+
+    static String getDeviceId(int deviceIndex) {
+        return "device-" + deviceIndex;
+    }
+
+    void curtailDevices(RoaringBitmap deviceIndexes) {
+        if (roundCount == 0) {
+            event = EventSpec.newBuilder()
+                    .setEventId(EVENT_ID)
+                    .setRevision(1)
+                    .setTargetWatts(1_000_000)
+                    .setStartMillis(timeSource.getEpochMillis())
+                    .setEndMillis(timeSource.getEpochMillis() + 3_600_000)
+                    .build();
+            appendEntry(entry -> entry.setEventSpec(event));
+        }
+        RoundEntry.Builder round = RoundEntry.newBuilder()
+                .setEventId(EVENT_ID)
+                .setEventRevision(1)
+                .setPreviousRoundNumber(roundCount)
+                .setAddedDevices(Bitmaps.encodeBitmap(deviceIndexes));
+        appendEntry(
+                entry -> entry.setRound(roundCount == 0 ? round.setDesign(EventDesign.getDefaultInstance()) : round));
+        roundCount++;
+    }
+
+    void cancelEvent() {
+        appendEntry(entry -> entry.setEventSpec(event.toBuilder().setRevision(2).setIsCancelled(true)));
+    }
+
+    private void appendChange(RegistryChange.Builder change) {
+        appendEntry(entry -> entry.setRegistryChange(change.setCenterSequence(state.getAppliedIndex())));
+    }
+
+    private void appendEntry(Consumer<ControlEntry.Builder> content) {
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(timeSource.getEpochMillis());
+        content.accept(entry);
+        ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+        checkState(result.getRejection() == Rejection.REJECTION_NONE, "An entry was rejected: %s", result);
+    }
+}

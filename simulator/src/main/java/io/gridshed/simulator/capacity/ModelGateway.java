@@ -1,0 +1,185 @@
+package io.gridshed.simulator.capacity;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.gateway.coap.CoapBinding;
+import io.gridshed.gateway.coap.DatagramInput;
+import io.gridshed.gateway.coap.DatagramOutput;
+import io.gridshed.gateway.digest.Digests;
+import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayDependencies;
+import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.shard.Worker;
+import io.gridshed.protocol.message.NodeList;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A production gateway with one shard. No other class of the model depends on the gateway's version. */
+final class ModelGateway implements ControlReplica {
+    private static final String REGION = "north";
+
+    /** It is only stored: a datagram's connection ID selects its home. */
+    private static final InetSocketAddress DEVICE_ADDRESS = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+
+    private static final List<GatewayCounter> HANDLED_COUNTERS = List.of(
+            GatewayCounter.HANDSHAKES,
+            GatewayCounter.SYNCS,
+            GatewayCounter.CONFIRMATIONS,
+            GatewayCounter.MESSAGES_UNAUTHORIZED,
+            GatewayCounter.MESSAGES_RATE_LIMITED);
+
+    final ModelThread deviceThread;
+    final ModelThread backlogThread;
+
+    private final ModelCell cell;
+    private final ModelNode node;
+    private final DeviceObservations observations = new DeviceObservations();
+    private final ModelReadingSink readings;
+    private final GatewayCore core;
+
+    ModelGateway(ModelCell cell, ModelNode node) {
+        this.cell = cell;
+        this.node = node;
+        int port = ModelNode.getDevicePort(node.nodeIndex);
+        double coreCount = cell.parameters.shardCores();
+        deviceThread = new ModelThread(cell, node, port, coreCount);
+        backlogThread = new ModelThread(cell, node, port + 1, Math.min(1, coreCount));
+        readings = new ModelReadingSink(cell, node);
+        core = GatewayCore.createCore(
+                scaleSettings(cell.parameters.scale()),
+                /* processorCount= */ 1,
+                new GatewayDependencies(
+                        this,
+                        observations,
+                        readings,
+                        cell,
+                        REGION,
+                        Map.of(REGION, NodeList.parseNodes(cell.formatNodeList())),
+                        this::publishDigest));
+        var binding = new CoapBinding(
+                core,
+                createDeviceSecret(),
+                cell.random,
+                _ -> createOutput(deviceThread),
+                _ -> createOutput(backlogThread));
+        startThread(deviceThread, core.getShards().getFirst(), binding.createDeviceInput(), 10);
+        startThread(backlogThread, core.getBacklogWorkers().getFirst(), binding.createBacklogInput(), 50);
+    }
+
+    static byte[] createDeviceSecret() {
+        return new byte[32];
+    }
+
+    long getPushCount() {
+        return sumCounters(List.of(
+                GatewayCounter.PUSHES_FIRST, GatewayCounter.PUSHES_RETRANSMITTED, GatewayCounter.PUSHES_STANDBY));
+    }
+
+    long getHandshakeCount() {
+        return core.getCounters().getCount(GatewayCounter.HANDSHAKES);
+    }
+
+    @Override
+    public RegionState getState() {
+        return cell.log.state;
+    }
+
+    @Override
+    public long getRegionTimeMillis() {
+        return cell.getEpochMillis();
+    }
+
+    @Override
+    public boolean isClockValid() {
+        return true;
+    }
+
+    @Override
+    public boolean isClockConfirmed() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Void> startReadBarrier() {
+        var barrier = new CompletableFuture<Void>();
+        node.callMajority(0, () -> barrier.complete(null));
+        return barrier;
+    }
+
+    @Override
+    public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
+        throw new UnsupportedOperationException("No device of the capacity model opts out");
+    }
+
+    private static GatewaySettings scaleSettings(int scale) {
+        ObjectNode tree = Mappers.JSON.valueToTree(GatewaySettings.DEFAULTS);
+        for (String key : List.of("max_pushes_per_s")) {
+            tree.put(key, tree.get(key).intValue() / scale);
+        }
+        return Mappers.JSON.convertValue(tree, GatewaySettings.class);
+    }
+
+    private static DatagramOutput createOutput(ModelThread thread) {
+        return (array, length, _, writeDeadlineNanos) ->
+                thread.sendDatagram(Arrays.copyOf(array, length), writeDeadlineNanos);
+    }
+
+    private void startThread(ModelThread thread, Worker worker, DatagramInput input, int pollIntervalMillis) {
+        var program = new ModelThread.Program() {
+            @Override
+            public int getReceiveLimit() {
+                return 4 * Worker.BATCH_SIZE;
+            }
+
+            @Override
+            public void receiveDatagram(byte[] datagram) {
+                input.receiveDatagram(datagram, DEVICE_ADDRESS);
+            }
+
+            @Override
+            public boolean runOnce() {
+                return worker.runOnce();
+            }
+
+            @Override
+            public int getPollIntervalMillis() {
+                return pollIntervalMillis;
+            }
+
+            @Override
+            public long getHandledCount() {
+                return sumCounters(HANDLED_COUNTERS) + readings.submittedChunkCount;
+            }
+
+            @Override
+            public long getHandshakeCount() {
+                return ModelGateway.this.getHandshakeCount();
+            }
+        };
+        cell.events.scheduleTask(0, () -> thread.runPass(program));
+    }
+
+    private long sumCounters(List<GatewayCounter> counters) {
+        return counters.stream().mapToLong(core.getCounters()::getCount).sum();
+    }
+
+    private void publishDigest(Digest digest) {
+        for (ModelNode peer : cell.nodes) {
+            if (peer.nodeIndex != node.nodeIndex) {
+                node.sendToPeer(peer, digest.getSerializedSize(), () -> {
+                    Digests.applyDigest(digest, peer.getGateway().observations);
+                    peer.getGateway().core.recordPeerDigest("node" + node.nodeIndex);
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.gridshed.simulator.capacity;
+
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.fleet.link.HomeLink;
+import org.jspecify.annotations.Nullable;
+
+/** A device behind its router and access link, and the times at which it reached each goal of an experiment. */
+final class ModelHome {
+    static final long NEVER = Long.MAX_VALUE;
+
+    final int deviceIndex;
+
+    /** When a datagram of the device last left its link. */
+    long contactMillis;
+
+    long linkUpMillis;
+    long syncedMillis = NEVER;
+    long drainedMillis = NEVER;
+    long confirmedMillis = NEVER;
+
+    private final ModelCell cell;
+    private final HomeLink link;
+
+    /** By server port: when its mapping was last refreshed. */
+    private final int[] mappingMillis;
+
+    private @Nullable ModelDevice device;
+    private boolean isLinkUp = true;
+    private long wakeUpMillis = NEVER;
+    private long appliedIndex;
+    private long awaitedIndex = Long.MAX_VALUE;
+
+    ModelHome(ModelCell cell, int deviceIndex, HomeLink link) {
+        this.cell = cell;
+        this.deviceIndex = deviceIndex;
+        this.link = link;
+        mappingMillis = new int[ModelNode.getDevicePort(cell.parameters.nodeCount())];
+    }
+
+    void bootDevice(ModelDevice.Factory factory) {
+        // The first call starts the router, and earlier mappings would count as expired.
+        var _ = link.findEarliestMappingMillis(cell.getNowMillis());
+        device = new ModelDevice(factory, this, deviceIndex, cell.getNowMillis());
+        scheduleWakeUp(device);
+    }
+
+    boolean isLinkUp() {
+        return isLinkUp;
+    }
+
+    /** The agent is not told. */
+    void disconnectLink(boolean addsBacklog) {
+        isLinkUp = false;
+        if (addsBacklog && device != null) {
+            device.bufferBacklog();
+        }
+    }
+
+    void reconnectLink() {
+        isLinkUp = true;
+        linkUpMillis = cell.getNowMillis();
+        syncedMillis = NEVER;
+        drainedMillis = NEVER;
+        if (device != null) {
+            device.notifyLinkUp(linkUpMillis);
+            scheduleWakeUp(device);
+        }
+    }
+
+    void awaitConfirmation(long commandIndex) {
+        awaitedIndex = commandIndex;
+        confirmedMillis = NEVER;
+    }
+
+    int getReadingIntervalSeconds() {
+        return cell.readingIntervalSeconds;
+    }
+
+    void recordAppliedIndex(long index) {
+        appliedIndex = index;
+    }
+
+    void recordCompletedSync() {
+        syncedMillis = Math.min(syncedMillis, cell.getNowMillis());
+        cell.completedSyncCount++;
+    }
+
+    void sendDatagram(int serverPort, byte[] datagram, boolean confirmsAppliedState) {
+        if (isLinkUp) {
+            cell.deviceDatagramCount++;
+            long confirmedIndex = confirmsAppliedState ? appliedIndex : 0;
+            cell.runOnFleetProcessors(() -> transmitDatagram(serverPort, datagram, confirmedIndex));
+        }
+    }
+
+    /** Takes a datagram that has left a node. */
+    void receiveDatagram(int serverPort, byte[] datagram) {
+        if (!isLinkUp || mappingMillis[serverPort] < link.findEarliestMappingMillis(cell.getNowMillis())) {
+            return;
+        }
+        for (int copyCount = link.drawDownlinkCopyCount(); copyCount > 0; copyCount--) {
+            cell.events.scheduleTask(link.drawDelayMicros(), () -> deliverDatagram(datagram));
+        }
+    }
+
+    /** A lost datagram refreshes no mapping. */
+    private void transmitDatagram(int serverPort, byte[] datagram, long confirmedIndex) {
+        long nowMicros = cell.events.getNowMicros();
+        long sentMicros = link.enqueueUplink(nowMicros, datagram.length);
+        for (int count = sentMicros == HomeLink.DROPPED ? 0 : link.drawUplinkCopyCount(); count > 0; count--) {
+            mappingMillis[serverPort] = (int) cell.getNowMillis();
+            cell.events.scheduleTask(sentMicros - nowMicros + link.drawDelayMicros(), () -> {
+                contactMillis = cell.getNowMillis();
+                if (confirmedIndex >= awaitedIndex) {
+                    confirmedMillis = Math.min(confirmedMillis, contactMillis);
+                }
+                cell.getNodeAt(serverPort).receiveDatagram(serverPort, datagram);
+            });
+        }
+    }
+
+    private void deliverDatagram(byte[] datagram) {
+        if (device != null) {
+            device.receiveDatagram(datagram, cell.getNowMillis());
+            if (!device.hasBufferedReadings()) {
+                drainedMillis = Math.min(drainedMillis, cell.getNowMillis());
+            }
+            scheduleWakeUp(device);
+        }
+    }
+
+    private void scheduleWakeUp(ModelDevice bootedDevice) {
+        long deadlineMillis = bootedDevice.getNextDeadlineMillis();
+        if (deadlineMillis < wakeUpMillis) {
+            wakeUpMillis = deadlineMillis;
+            cell.events.scheduleTask((deadlineMillis - cell.getNowMillis()) * EventQueue.MILLISECOND, () -> {
+                if (wakeUpMillis == deadlineMillis) {
+                    wakeUpMillis = NEVER;
+                    bootedDevice.advanceTime(cell.getNowMillis());
+                    scheduleWakeUp(bootedDevice);
+                }
+            });
+        }
+    }
+}
