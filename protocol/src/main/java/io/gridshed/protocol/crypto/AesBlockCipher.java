@@ -13,27 +13,12 @@ public final class AesBlockCipher {
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private final Cipher cipher;
+    private final AesEngine engine = AesEngine.createEngine();
     private final byte[] inputBlock = new byte[BLOCK_LENGTH];
     private final byte[] outputBlock = new byte[BLOCK_LENGTH];
 
-    @SuppressWarnings("InsecureCryptoUsage") // ECB is the bare block function, on which CCM is built.
-    public AesBlockCipher() {
-        try {
-            cipher = Cipher.getInstance("AES/ECB/NoPadding");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("The JDK lacks algorithm=AES/ECB/NoPadding", e);
-        }
-    }
-
     public void setKey(long keyHigh, long keyLow) {
-        putLong(inputBlock, 0, keyHigh);
-        putLong(inputBlock, Long.BYTES, keyLow);
-        try {
-            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(inputBlock, "AES"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("AES refused a 128-bit key", e);
-        }
+        engine.setKey(keyHigh, keyLow);
     }
 
     /** Encrypts one block. Read the result with {@link #getOutputHigh()} and {@link #getOutputLow()}. */
@@ -53,11 +38,7 @@ public final class AesBlockCipher {
 
     /** Encrypts the whole blocks in {@code input[0..length)} independently. */
     public void encryptBlocks(byte[] input, int length, byte[] output) {
-        try {
-            cipher.update(input, 0, length, output, 0);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("AES output of length=" + output.length + " is below " + length, e);
-        }
+        engine.encryptBlocks(input, length, output);
     }
 
     public static long getLong(byte[] array, int offset) {

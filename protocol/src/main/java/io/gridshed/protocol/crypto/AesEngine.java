@@ -1,0 +1,15 @@
+package io.gridshed.protocol.crypto;
+
+/** AES-128 encryption of whole blocks, under a key that may change with every message. Not thread-safe. */
+sealed interface AesEngine permits InPlaceAesEngine, JceAesEngine {
+    /** Returns the fastest engine that this JVM permits. */
+    static AesEngine createEngine() {
+        return InPlaceAesEngine.isAvailable() ? new InPlaceAesEngine() : new JceAesEngine();
+    }
+
+    /** The key is a pair of big-endian longs. */
+    void setKey(long keyHigh, long keyLow);
+
+    /** Encrypts the whole blocks in {@code input[0..length)} independently. */
+    void encryptBlocks(byte[] input, int length, byte[] output);
+}
