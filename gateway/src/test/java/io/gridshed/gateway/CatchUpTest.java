@@ -74,7 +74,7 @@ class CatchUpTest {
         ReadingChunk chunk = ReadingChunk.encodeAll(TestDevice.INTERVAL_SECONDS, List.of(reading))
                 .getFirst();
         List<UploadReply> replies = new ArrayList<>();
-        cell.nodes.getFirst().core.getShard(0).handleUpload(0, chunk, (reply, _) -> replies.add(reply));
+        cell.nodes.getFirst().core.getShards().getOwner(0).handleUpload(0, chunk, (reply, _) -> replies.add(reply));
         cell.runFor(1000);
         return replies.getFirst();
     }

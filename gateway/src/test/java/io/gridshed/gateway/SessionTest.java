@@ -102,7 +102,7 @@ class SessionTest {
 
     @Test
     void countsOnlyTheOptOutsOfThePresentKeyGeneration() {
-        GatewayShard shard = cell.nodes.getFirst().core.getShard(3);
+        GatewayShard shard = cell.nodes.getFirst().core.getShards().getOwner(3);
         DeviceRegistry registry = cell.log.getCommittedState().getRegistry();
         shard.handleConfirmation(3, 0, createConfirmation(5));
         cell.log.revokeKey(3);
@@ -169,10 +169,10 @@ class SessionTest {
         GatewayCore core = cell.nodes.getFirst().core;
         long initialCount = cell.sumCounter(GatewayCounter.CONFIRMATIONS);
         for (int attempt = 0; attempt < 1000; attempt++) {
-            core.getShard(3).handleConfirmation(3, 0, createConfirmation(0));
+            core.getShards().getOwner(3).handleConfirmation(3, 0, createConfirmation(0));
         }
-        core.getShard(3).handleConfirmation(3, 0, createConfirmation(1));
-        core.getShard(5).handleConfirmation(5, 0, createConfirmation(0));
+        core.getShards().getOwner(3).handleConfirmation(3, 0, createConfirmation(1));
+        core.getShards().getOwner(5).handleConfirmation(5, 0, createConfirmation(0));
 
         // A burst of 20 from one device, and one from the other.
         assertThat(cell.sumCounter(GatewayCounter.CONFIRMATIONS) - initialCount).isEqualTo(21);

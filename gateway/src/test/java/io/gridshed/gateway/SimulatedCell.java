@@ -205,8 +205,8 @@ final class SimulatedCell {
 
         private void runWorkers() {
             if (!isPaused) {
-                core.getShards().forEach(Node::runUntilIdle);
-                core.getBacklogWorkers().forEach(Node::runUntilIdle);
+                core.getShards().workers().forEach(Node::runUntilIdle);
+                core.getBacklogWorkers().workers().forEach(Node::runUntilIdle);
             }
         }
 

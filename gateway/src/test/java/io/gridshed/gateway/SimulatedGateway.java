@@ -24,7 +24,7 @@ public final class SimulatedGateway {
 
     /** Completes the node's first read barrier. */
     public void completeBarrier() {
-        var barrier = new BarrierWait(getCore());
+        var barrier = getCore().getBarriers().startWait();
         while (barrier.pollState() == BarrierWait.State.PENDING) {
             advanceClock(1);
         }

@@ -2,10 +2,14 @@ package io.gridshed.gateway.coap;
 
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.session.BacklogEndpoint;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DatagramHeader.Kind;
 import io.gridshed.protocol.session.DeviceKeySource;
@@ -24,7 +28,9 @@ import java.util.random.RandomGenerator;
  * any datagram, and its thread queues it, unverified, for the worker that owns the device named in its header.
  */
 public final class CoapBinding {
-    private final GatewayCore core;
+    private final WorkerGroup<GatewayShard> shardGroup;
+    private final WorkerGroup<BacklogWorker> backlogGroup;
+    private final GatewayCounters counters;
     private final DeviceRegistry registry;
     private final List<CoapShard> shards = new ArrayList<>();
     private final List<CoapBacklogWorker> backlogWorkers = new ArrayList<>();
@@ -40,19 +46,28 @@ public final class CoapBinding {
             RandomGenerator random,
             IntFunction<DatagramOutput> shardOutputs,
             IntFunction<DatagramOutput> backlogOutputs) {
-        this.core = core;
+        shardGroup = core.getShards();
+        backlogGroup = core.getBacklogWorkers();
+        counters = core.getCounters();
         registry = core.getRegistry();
         var secret = new ProcessSecret(random);
-        for (GatewayShard shard : core.getShards()) {
+        for (GatewayShard shard : shardGroup.workers()) {
             shards.add(new CoapShard(
-                    core, shard, secret, createKeySource(registry, deviceSecret), shardOutputs.apply(shards.size())));
-        }
-        for (var worker : core.getBacklogWorkers()) {
-            backlogWorkers.add(new CoapBacklogWorker(
-                    core,
-                    worker,
+                    shard,
+                    core.getClock(),
+                    core.getBarriers(),
+                    counters,
+                    registry,
                     secret,
                     createKeySource(registry, deviceSecret),
+                    shardOutputs.apply(shards.size())));
+        }
+        for (var worker : backlogGroup.workers()) {
+            backlogWorkers.add(new CoapBacklogWorker(
+                    worker,
+                    core.getClock(),
+                    counters,
+                    new BacklogEndpoint(secret, createKeySource(registry, deviceSecret)),
                     backlogOutputs.apply(backlogWorkers.size())));
         }
     }
@@ -84,14 +99,14 @@ public final class CoapBinding {
         };
         boolean isUnknown = deviceIndex == DeviceIdTable.NOT_FOUND;
         if (kind == Kind.INVALID || (isUnknown && kind == Kind.RESPONSE)) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             if (!header.needsReset()) {
                 return;
             }
         }
-        int shardIndex = isUnknown ? 0 : core.getLayout().getShardIndex(deviceIndex);
+        int shardIndex = isUnknown ? 0 : shardGroup.layout().getShardIndex(deviceIndex);
         CoapShard coapShard = shards.get(shardIndex);
-        GatewayShard shard = core.getShards().get(shardIndex);
+        GatewayShard shard = shardGroup.workers().get(shardIndex);
         (kind == Kind.RESPONSE
                         ? shard.getConfirmationQueue()
                         : shard.selectRequestQueue(deviceIndex, header.isUrgentHandshake()))
@@ -100,12 +115,13 @@ public final class CoapBinding {
 
     private void routeBacklogDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
         if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST && !header.needsReset()) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
-        int workerIndex = header.needsReset() ? 0 : core.getBacklogLayout().getShardIndex(header.getDeviceIndex());
+        int workerIndex = header.needsReset() ? 0 : backlogGroup.layout().getShardIndex(header.getDeviceIndex());
         CoapBacklogWorker worker = backlogWorkers.get(workerIndex);
-        core.getBacklogWorkers()
+        backlogGroup
+                .workers()
                 .get(workerIndex)
                 .getRequestQueue()
                 .submitTask(() -> worker.handleDatagram(datagram, sender));

@@ -1,11 +1,16 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceLink;
-import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.DeviceSlots;
+import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.SessionReplacements;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.session.DatagramHeader;
@@ -20,9 +25,14 @@ import java.net.InetSocketAddress;
 
 /** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
 final class CoapShard implements DeviceLink {
-    private final GatewayCore core;
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final DeviceRegistry registry;
     private final GatewayShard shard;
     private final DatagramOutput output;
+    private final DeviceSlots slots;
+    private final SessionReplacements replacements;
     private final SessionTable sessions = new SessionTable();
     private final AddressTable addresses = new AddressTable();
     private final NodeEndpoint endpoint;
@@ -32,10 +42,23 @@ final class CoapShard implements DeviceLink {
     /** By slot: the key generation at its last use. Most devices keep generation 0 and have no entry. */
     private final Int2IntOpenHashMap keyGenerations = new Int2IntOpenHashMap();
 
-    CoapShard(GatewayCore core, GatewayShard shard, ProcessSecret secret, DeviceKeySource keys, DatagramOutput output) {
-        this.core = core;
+    CoapShard(
+            GatewayShard shard,
+            GatewayClock clock,
+            BarrierScheduler barriers,
+            GatewayCounters counters,
+            DeviceRegistry registry,
+            ProcessSecret secret,
+            DeviceKeySource keys,
+            DatagramOutput output) {
         this.shard = shard;
+        this.clock = clock;
+        this.barriers = barriers;
+        this.counters = counters;
+        this.registry = registry;
         this.output = output;
+        slots = shard.getSlots();
+        replacements = new SessionReplacements(registry, counters);
         endpoint = new NodeEndpoint(secret, sessions, keys);
     }
 
@@ -52,15 +75,15 @@ final class CoapShard implements DeviceLink {
         }
         int slot = getCheckedSlot(deviceIndex);
         if (kind == DatagramHeader.Kind.HELLO) {
-            core.getCounters().incrementCount(GatewayCounter.HANDSHAKES);
+            counters.incrementCount(GatewayCounter.HANDSHAKES);
             endpoint.writeChallenge(header, deviceIndex, slot, writer);
-            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+            sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
             return;
         }
         int previousNonce = header.isUrgentHandshake() && sessions.hasSession(slot) ? sessions.getServerNonce(slot) : 0;
         FromDevice message = endpoint.verifyDatagram(header, slot);
         if (previousNonce != 0 && sessions.getServerNonce(slot) != previousNonce) {
-            core.recordReplacedSession(deviceIndex);
+            replacements.recordReplacement(deviceIndex);
         }
         switch (message) {
             case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
@@ -74,15 +97,15 @@ final class CoapShard implements DeviceLink {
                 });
             case FromDevice.Rejection.NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
-                if (isAfterBarrier || core.hasCaughtUp() || !header.isUrgentHandshake()) {
+                if (isAfterBarrier || barriers.hasCaughtUp() || !header.isUrgentHandshake()) {
                     sendRejection(sender);
                 } else {
                     repeatAfterBarrier(deviceIndex, datagram, sender);
                 }
             }
-            case FromDevice.Rejection.REPLAY -> core.getCounters().incrementCount(GatewayCounter.MESSAGES_REPLAYED);
+            case FromDevice.Rejection.REPLAY -> counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
             case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
-                core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+                counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
         }
     }
 
@@ -103,12 +126,12 @@ final class CoapShard implements DeviceLink {
     private void handleUnknownSender(byte[] datagram, InetSocketAddress sender) {
         if (header.needsReset()) {
             NodeEndpoint.writeReset(header, writer);
-            sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+            sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
         } else if (header.getKind() == DatagramHeader.Kind.HELLO) {
             shard.getDeferredRequests().addRequest(state -> {
                 header.parseDatagram(datagram, 0, datagram.length);
                 if (state == BarrierWait.State.COMPLETED
-                        && core.getRegistry().findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
+                        && registry.findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
                     sendRejection(sender);
                 } else {
                     sendUnavailable(datagram, sender);
@@ -132,7 +155,7 @@ final class CoapShard implements DeviceLink {
     private void sendUnavailable(byte[] request, InetSocketAddress sender) {
         header.parseDatagram(request, 0, request.length);
         NodeEndpoint.writeUnavailable(header, writer);
-        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+        sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
     private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, InetSocketAddress sender) {
@@ -153,8 +176,8 @@ final class CoapShard implements DeviceLink {
 
     /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */
     private int getCheckedSlot(int deviceIndex) {
-        int slot = core.getLayout().getSlot(deviceIndex);
-        int keyGeneration = core.getRegistry().getKeyGeneration(deviceIndex);
+        int slot = slots.getSlot(deviceIndex);
+        int keyGeneration = registry.getKeyGeneration(deviceIndex);
         if (keyGeneration != keyGenerations.get(slot)) {
             keyGenerations.put(slot, keyGeneration);
             sessions.closeSession(slot);
@@ -163,9 +186,9 @@ final class CoapShard implements DeviceLink {
     }
 
     private void sendRejection(InetSocketAddress sender) {
-        core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
         NodeEndpoint.writeRejection(header, writer);
-        sendWritten(sender, core.getDefaultWriteDeadlineNanos());
+        sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
     private void sendWritten(InetSocketAddress destination, long writeDeadlineNanos) {

@@ -2,7 +2,6 @@ package io.gridshed.gateway.mqtt;
 
 import com.google.protobuf.CodedOutputStream;
 import io.gridshed.gateway.shard.BacklogWorker;
-import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.GatewayShard;
@@ -58,8 +57,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
      */
     record Login(int deviceIndex, int keyGeneration, long connectionNumber, boolean isVersion5, long maxPacketLength) {}
 
-    private final GatewayCore core;
-    private final ConnectionTable table;
+    private final ConnectionContext shared;
     private final Channel channel;
     private final Login login;
     private final MqttBinding binding;
@@ -69,9 +67,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
     private long rateWindowNumber;
     private int windowPacketCount;
 
-    DeviceConnection(GatewayCore core, ConnectionTable table, Channel channel, Login login, MqttBinding binding) {
-        this.core = core;
-        this.table = table;
+    DeviceConnection(ConnectionContext shared, Channel channel, Login login, MqttBinding binding) {
+        this.shared = shared;
         this.channel = channel;
         this.login = login;
         this.binding = binding;
@@ -100,10 +97,10 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             return;
         }
         if (isAboveRateLimit()) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
+            shared.counters().incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
             disconnectDevice(Disconnect.MESSAGE_RATE_TOO_HIGH);
         } else if (message.decoderResult().isFailure()) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            shared.counters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             disconnectDevice(Disconnect.MALFORMED_PACKET);
         } else {
             switch (message.fixedHeader().messageType()) {
@@ -134,7 +131,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         String topic = publish.variableHeader().topicName();
         MqttQoS qos = publish.fixedHeader().qosLevel();
         if (!binding.ownsTopic(topic)) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+            shared.counters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
             disconnectDevice(Disconnect.NOT_AUTHORIZED);
             return;
         }
@@ -145,9 +142,9 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         try {
             submitUplink(binding.decodeUplink(new Publication(topic, ByteBufUtil.getBytes(publish.payload()))));
         } catch (MalformedMessageException e) {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            shared.counters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             this.<String>createResponder(Downlink.ErrorReport::new)
-                    .sendReply(String.valueOf(e.getMessage()), core.getDefaultWriteDeadlineNanos());
+                    .sendReply(String.valueOf(e.getMessage()), shared.clock().getDefaultWriteDeadlineNanos());
         }
         if (qos == MqttQoS.AT_LEAST_ONCE) {
             writePacket(MqttMessageBuilders.pubAck()
@@ -158,15 +155,15 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     private void submitUplink(Uplink message) {
         int deviceIndex = login.deviceIndex();
-        GatewayShard shard = core.getShard(deviceIndex);
+        GatewayShard shard = shared.shards().getOwner(deviceIndex);
         switch (message) {
             case Uplink.Sync sync -> {
                 Responder<SyncReply> responder =
                         createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
                 // A device reports no round-trip time until its first reply after a boot or after its link came up.
                 shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
-                        .submitTask(() ->
-                                shard.handleSync(deviceIndex, login.keyGeneration(), sync.request(), table, responder));
+                        .submitTask(() -> shard.handleSync(
+                                deviceIndex, login.keyGeneration(), sync.request(), shared.table(), responder));
             }
             case Uplink.PushResponse response ->
                 shard.getConfirmationQueue()
@@ -175,7 +172,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case Uplink.Upload upload -> {
                 Responder<UploadReply> responder = createResponder(Downlink.UploadResponse::new);
                 if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
-                    BacklogWorker worker = core.getBacklogWorker(deviceIndex);
+                    BacklogWorker worker = shared.backlogWorkers().getOwner(deviceIndex);
                     worker.getRequestQueue()
                             .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
                 } else {
@@ -191,7 +188,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
      * reply for the answer to a newer request, and so trust an old state and an old time.
      */
     private <T> Responder<T> createResponder(Function<T, Downlink> toDownlink) {
-        DeviceConnection target = hasSubscribed ? this : table.findSubscriber(login.deviceIndex());
+        DeviceConnection target = hasSubscribed ? this : shared.table().findSubscriber(login.deviceIndex());
         return (reply, writeDeadlineNanos) -> {
             if (target != null) {
                 target.schedulePublication(toDownlink.apply(reply), writeDeadlineNanos);
@@ -211,11 +208,11 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                             : refusal);
         }
         if (results.contains(MqttReasonCodes.SubAck.GRANTED_QOS_0)) {
-            if (!hasSubscribed && table.findSubscriber(login.deviceIndex()) != null) {
-                core.recordReplacedSession(login.deviceIndex());
+            if (!hasSubscribed && shared.table().findSubscriber(login.deviceIndex()) != null) {
+                shared.replacements().recordReplacement(login.deviceIndex());
             }
             hasSubscribed = true;
-            table.addSubscriber(this);
+            shared.table().addSubscriber(this);
         }
         writePacket(new MqttSubAckMessage(
                 createHeader(MqttMessageType.SUBACK),
@@ -245,13 +242,13 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         if (!filters.matchesTopic(publication.topic())) {
             return;
         }
-        if (core.getTimeSource().getMonotonicNanos() - writeDeadlineNanos >= 0) {
-            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+        if (shared.clock().getMonotonicNanos() - writeDeadlineNanos >= 0) {
+            shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             return;
         }
         int packetLength = computePacketLength(publication);
         if (packetLength > login.maxPacketLength()) {
-            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             if (!(message instanceof Downlink.ErrorReport)) {
                 publishMessage(
                         new Downlink.ErrorReport("packet length=" + packetLength + " exceeds your Maximum Packet Size"),
@@ -277,13 +274,13 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(packet, channel.voidPromise());
         } else {
-            core.getCounters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             closeChannel();
         }
     }
 
     private boolean disconnectIfRevoked() {
-        boolean isRevoked = core.getRegistry().getKeyGeneration(login.deviceIndex()) != login.keyGeneration();
+        boolean isRevoked = shared.registry().getKeyGeneration(login.deviceIndex()) != login.keyGeneration();
         if (isRevoked) {
             disconnectDevice(Disconnect.NOT_AUTHORIZED);
         }
@@ -292,12 +289,12 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** The core limits requests per device. This limit comes before the cost of parsing, and covers every packet. */
     private boolean isAboveRateLimit() {
-        long windowNumber = core.getMonotonicMillis() / (RATE_WINDOW_SECONDS * 1000);
+        long windowNumber = shared.clock().getMonotonicMillis() / (RATE_WINDOW_SECONDS * 1000);
         if (windowNumber != rateWindowNumber) {
             rateWindowNumber = windowNumber;
             windowPacketCount = 0;
         }
-        GatewaySettings settings = core.getSettings();
+        GatewaySettings settings = shared.settings();
         int requestCount = settings.deviceRequestBurst() + RATE_WINDOW_SECONDS * settings.deviceRequestsPerS();
         return ++windowPacketCount > PACKETS_PER_REQUEST * requestCount;
     }

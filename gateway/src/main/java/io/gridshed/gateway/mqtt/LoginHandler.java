@@ -2,8 +2,8 @@ package io.gridshed.gateway.mqtt;
 
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
-import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.mqtt.MqttBinding;
@@ -39,8 +39,8 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
     private static final int MAX_EARLY_PACKET_COUNT = 4;
 
-    private final GatewayCore core;
-    private final ConnectionTable table;
+    private final ConnectionContext shared;
+    private final BarrierScheduler barriers;
     private final ConnectionBudget<Channel> budget;
     private final byte[] deviceSecret;
     private final long connectionNumber;
@@ -49,13 +49,13 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     private boolean isRefused;
 
     LoginHandler(
-            GatewayCore core,
-            ConnectionTable table,
+            ConnectionContext shared,
+            BarrierScheduler barriers,
             ConnectionBudget<Channel> budget,
             byte[] deviceSecret,
             long connectionNumber) {
-        this.core = core;
-        this.table = table;
+        this.shared = shared;
+        this.barriers = barriers;
         this.budget = budget;
         this.deviceSecret = deviceSecret;
         this.connectionNumber = connectionNumber;
@@ -86,12 +86,12 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
             earlyPackets.addLast(ReferenceCountUtil.retain(message));
         } else if (!hasConnectPacket && failure == null && message instanceof MqttConnectMessage connect) {
             hasConnectPacket = true;
-            if (!core.hasCaughtUp() || !tryAcceptLogin(context, connect)) {
-                decideAfterBarrier(context, connect, new BarrierWait(core));
+            if (!barriers.hasCaughtUp() || !tryAcceptLogin(context, connect)) {
+                decideAfterBarrier(context, connect, barriers.startWait());
             }
         } else {
             isRefused = true;
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_INVALID);
+            shared.counters().incrementCount(GatewayCounter.MESSAGES_INVALID);
             if (failure instanceof MqttUnacceptableProtocolVersionException) {
                 refuseLogin(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
             } else if (failure instanceof MqttIdentifierRejectedException) {
@@ -125,7 +125,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
             case TIMED_OUT -> refuseAsUnavailable(context, connect);
             case COMPLETED -> {
                 if (!tryAcceptLogin(context, connect)) {
-                    core.getCounters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+                    shared.counters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
                     refuseLogin(
                             context,
                             isVersion5(connect)
@@ -138,7 +138,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** Returns false, without an answer, if this node's registry does not have the credentials. */
     private boolean tryAcceptLogin(ChannelHandlerContext context, MqttConnectMessage connect) {
-        DeviceRegistry registry = core.getRegistry();
+        DeviceRegistry registry = shared.registry();
         String deviceId = connect.payload().userName();
         byte[] password = connect.payload().passwordInBytes();
         int deviceIndex =
@@ -150,7 +150,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
             return false;
         }
         if (!budget.tryActivate(context.channel())) {
-            core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+            shared.counters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
             refuseAsUnavailable(context, connect);
             return true;
         }
@@ -158,14 +158,13 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         int keepAliveSeconds =
                 requestedSeconds == 0 ? MAX_KEEP_ALIVE_SECONDS : Math.min(requestedSeconds, MAX_KEEP_ALIVE_SECONDS);
         var connection = new DeviceConnection(
-                core,
-                table,
+                shared,
                 context.channel(),
                 new DeviceConnection.Login(
                         deviceIndex, keyGeneration, connectionNumber, isVersion5(connect), getMaxPacketLength(connect)),
                 new MqttBinding(deviceId));
-        table.addConnection(connection);
-        context.channel().closeFuture().addListener(_ -> table.removeConnection(connection));
+        shared.table().addConnection(connection);
+        context.channel().closeFuture().addListener(_ -> shared.table().removeConnection(connection));
         context.pipeline()
                 .addLast(new IdleStateHandler(keepAliveSeconds * 1500L, 0, 0, TimeUnit.MILLISECONDS), connection);
         var _ = context.writeAndFlush(createAcceptance(connect, keepAliveSeconds));

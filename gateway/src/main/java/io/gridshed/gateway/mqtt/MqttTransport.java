@@ -1,5 +1,6 @@
 package io.gridshed.gateway.mqtt;
 
+import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.udp.SocketProvider;
@@ -46,29 +47,30 @@ public final class MqttTransport implements AutoCloseable {
 
     private static final AttributeKey<Long> CONNECTION_NUMBER = AttributeKey.valueOf("gridshed.connectionNumber");
 
-    private final GatewayCore core;
+    private final ConnectionContext shared;
+    private final BarrierScheduler barriers;
     private final byte[] deviceSecret;
     private final SslContext tlsContext;
     private final EventLoopGroup eventLoops;
-    private final ConnectionTable table = new ConnectionTable();
     private final ConnectionBudget<Channel> budget;
 
     private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext, SocketProvider provider) {
-        this.core = core;
+        shared = ConnectionContext.createContext(core, new ConnectionTable());
+        barriers = core.getBarriers();
         this.deviceSecret = deviceSecret;
         this.tlsContext = tlsContext;
         eventLoops = new MultiThreadIoEventLoopGroup(
-                core.getShards().size(),
+                shared.shards().workers().size(),
                 new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
                 provider.createIoHandlerFactory(
-                        () -> new BatchingSelectStrategy(core.getSettings().pollIntervalMs())));
+                        () -> new BatchingSelectStrategy(shared.settings().pollIntervalMs())));
         budget = new ConnectionBudget<>(
                 () -> ConnectionBudget.Limits.computeMqttLimits(
-                        ConnectionBudget.readOpenFileLimit(), core.getSettings().maxMqttConnectionCount()),
+                        ConnectionBudget.readOpenFileLimit(), shared.settings().maxMqttConnectionCount()),
                 LOGIN_TIMEOUT,
                 System::nanoTime,
                 channel -> {
-                    core.getCounters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
+                    shared.counters().incrementCount(GatewayCounter.MQTT_CONNECTIONS_REFUSED);
                     var _ = channel.close();
                 });
         var _ = eventLoops.scheduleWithFixedDelay(budget::closeExcessConnections, 1, 1, TimeUnit.SECONDS);
@@ -128,8 +130,8 @@ public final class MqttTransport implements AutoCloseable {
                         new MqttDecoder(MAX_PACKET_LENGTH),
                         MqttEncoder.INSTANCE,
                         new LoginHandler(
-                                core,
-                                table,
+                                shared,
+                                barriers,
                                 budget,
                                 deviceSecret,
                                 channel.attr(CONNECTION_NUMBER).get()));

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadReply;
 
@@ -8,17 +7,24 @@ import io.gridshed.protocol.message.UploadReply;
 public final class BacklogWorker implements Worker {
     private static final int QUEUE_CAPACITY = 1 << 13;
 
-    private final GatewayCore core;
+    private final GatewayClock clock;
+    private final DeviceSlots slots;
     private final TaskQueue requestQueue;
     private final DeviceRateLimiter rateLimiter;
     private final UploadBatcher uploads;
     private long nowMillis;
 
-    BacklogWorker(GatewayCore core) {
-        this.core = core;
-        requestQueue = new TaskQueue(QUEUE_CAPACITY, core.getCounters());
-        rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
-        uploads = new UploadBatcher(core, ReadingSink.Priority.BACKLOG);
+    BacklogWorker(
+            GatewaySettings settings,
+            GatewayClock clock,
+            GatewayCounters counters,
+            DeviceSlots slots,
+            UploadBatcher uploads) {
+        this.clock = clock;
+        this.slots = slots;
+        this.uploads = uploads;
+        requestQueue = new TaskQueue(QUEUE_CAPACITY, counters);
+        rateLimiter = new DeviceRateLimiter(settings, counters);
     }
 
     public TaskQueue getRequestQueue() {
@@ -27,13 +33,13 @@ public final class BacklogWorker implements Worker {
 
     @Override
     public boolean runOnce() {
-        nowMillis = core.getMonotonicMillis();
+        nowMillis = clock.getMonotonicMillis();
         return uploads.runOnce(nowMillis) || requestQueue.runTasks();
     }
 
     /** Takes one chunk, on this worker's thread. The reply follows its commit. */
     public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
-        if (rateLimiter.tryAcquire(core.getBacklogLayout().getSlot(deviceIndex), nowMillis)) {
+        if (rateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
         }
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * <p>Barriers overlap: one that hangs during an election does not delay the next. A failed barrier has no effect, and
  * a shard that still needs one asks again.
  */
-final class BarrierScheduler {
+public final class BarrierScheduler {
     private static final long SEND_WINDOW_NANOS = ControlTiming.SEND_WINDOW.toNanos();
 
     /** Syncs arrive all the time and are not urgent, and their barriers are most of an idle node's messages. */
@@ -46,6 +46,16 @@ final class BarrierScheduler {
         long nowNanos = timeSource.getMonotonicNanos();
         newestStart = new AtomicReference<>(new Start(0, nowNanos - SYNC_INTERVAL_FACTOR * intervalNanos));
         newestCompleted = new AtomicReference<>(new Barrier(0, nowNanos));
+    }
+
+    /** Returns whether a read barrier has completed since the start. Until then the registry may be arbitrarily old. */
+    public boolean hasCaughtUp() {
+        return getNewestCompleted().number() > 0;
+    }
+
+    /** Starts to wait for a barrier that begins after this call. */
+    public BarrierWait startWait() {
+        return new BarrierWait(this, timeSource);
     }
 
     /** Returns a number such that every barrier with at least that number starts after this call. */

@@ -1,5 +1,8 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.core.time.TimeSource;
+import java.util.concurrent.TimeUnit;
+
 /** Waits, without blocking, for a read barrier that starts after this object's creation. Any thread may poll it. */
 public final class BarrierWait {
     /** {@code COMPLETED} means that the registry has every change that was acknowledged before the wait began. */
@@ -9,25 +12,28 @@ public final class BarrierWait {
         TIMED_OUT
     }
 
-    private final GatewayCore core;
+    private final BarrierScheduler barriers;
+    private final TimeSource timeSource;
     private final long barrierNumber;
-    private final long deadlineMillis;
+    private final long deadlineNanos;
 
-    public BarrierWait(GatewayCore core) {
-        this.core = core;
-        barrierNumber = core.getBarriers().getNextNumber();
-        deadlineMillis = core.getMonotonicMillis() + SyncResponder.BARRIER_TIMEOUT_MILLIS;
+    BarrierWait(BarrierScheduler barriers, TimeSource timeSource) {
+        this.barriers = barriers;
+        this.timeSource = timeSource;
+        barrierNumber = barriers.getNextNumber();
+        deadlineNanos =
+                timeSource.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(SyncResponder.BARRIER_TIMEOUT_MILLIS);
     }
 
     /** Returns the state, and requests a barrier while it is pending. */
     public State pollState() {
-        if (core.getBarriers().getNewestCompleted().number() >= barrierNumber) {
+        if (barriers.getNewestCompleted().number() >= barrierNumber) {
             return State.COMPLETED;
         }
-        if (core.getMonotonicMillis() >= deadlineMillis) {
+        if (timeSource.getMonotonicNanos() - deadlineNanos >= 0) {
             return State.TIMED_OUT;
         }
-        core.getBarriers().requestSyncBarrier();
+        barriers.requestSyncBarrier();
         return State.PENDING;
     }
 }

@@ -10,19 +10,21 @@ public final class DeferredRequests {
 
     private record Request(BarrierWait barrier, Consumer<BarrierWait.State> handler) {}
 
-    private final GatewayCore core;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
 
-    DeferredRequests(GatewayCore core) {
-        this.core = core;
+    DeferredRequests(BarrierScheduler barriers, GatewayCounters counters) {
+        this.barriers = barriers;
+        this.counters = counters;
     }
 
     /** Calls {@code handler} once a new barrier has completed or timed out. */
     public void addRequest(Consumer<BarrierWait.State> handler) {
         if (requests.size() < CAPACITY) {
-            requests.addLast(new Request(new BarrierWait(core), handler));
+            requests.addLast(new Request(barriers.startWait(), handler));
         } else {
-            core.getCounters().incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
+            counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
         }
     }
 

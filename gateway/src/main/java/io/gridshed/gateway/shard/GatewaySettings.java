@@ -38,6 +38,8 @@ public record GatewaySettings(
     public static final GatewaySettings DEFAULTS =
             new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 10_000_000);
 
+    private static final int MAX_AUTOMATIC_SHARD_COUNT = 8;
+
     /** Which of a device's two nodes push. journal/gateway-push.md compares the modes. */
     public enum PushMode {
         /** Sends the fewest datagrams, but the devices of a failed node wait for their next keepalive. */
@@ -61,5 +63,9 @@ public record GatewaySettings(
         checkRange("device_requests_per_s", deviceRequestsPerS, 1, 1000);
         checkRange("device_request_burst", deviceRequestBurst, 4, 10_000);
         checkRange("max_mqtt_connection_count", maxMqttConnectionCount, 0, 10_000_000);
+    }
+
+    public int computeShardCount(int processorCount) {
+        return shardCount > 0 ? shardCount : Math.clamp(processorCount * 2 / 3, 1, MAX_AUTOMATIC_SHARD_COUNT);
     }
 }

@@ -1,9 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.observation.DenseSlots;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.Confirmation;
-import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
@@ -32,21 +30,33 @@ public final class GatewayShard implements Worker {
      */
     private static final int BURST_HOLD_MILLIS = 2000;
 
-    private final GatewayCore core;
-    private final int shardIndex;
+    /** The parts that do the work which a shard schedules. */
+    record Handlers(
+            PushScheduler pushes,
+            SyncResponder syncs,
+            ObservationRecorder recorder,
+            OptOutRecorder optOuts,
+            UploadBatcher uploads) {}
+
+    private final GatewaySettings settings;
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final DeviceSlots slots;
+    private final SessionStates sessions;
     private final TaskQueue confirmationQueue;
     private final RequestQueue requestQueue;
 
     /** The requests of devices that have been away or lost their sessions. They may be missing a command, which no push can reach. */
     private final RequestQueue urgentQueue;
 
-    private final SessionStates sessions = new SessionStates();
     private final DeviceRateLimiter rateLimiter;
 
     /** Apart from the requests, so that a device which syncs too often can still confirm a release. */
     private final DeviceRateLimiter confirmationRateLimiter;
 
     private final ObservationRecorder recorder;
+    private final OptOutRecorder optOuts;
     private final PushScheduler pushes;
     private final SyncResponder syncs;
     private final UploadBatcher uploads;
@@ -55,19 +65,35 @@ public final class GatewayShard implements Worker {
     private long holdEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
-    GatewayShard(GatewayCore core, int shardIndex) {
-        this.core = core;
-        this.shardIndex = shardIndex;
-        confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, core.getCounters());
-        requestQueue = new RequestQueue(core.getCounters());
-        urgentQueue = new RequestQueue(core.getCounters());
-        rateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
-        confirmationRateLimiter = new DeviceRateLimiter(core.getSettings(), core.getCounters());
-        pushes = new PushScheduler(core, shardIndex, sessions);
-        recorder = new ObservationRecorder(core, pushes);
-        syncs = new SyncResponder(core, sessions, pushes);
-        uploads = new UploadBatcher(core, ReadingSink.Priority.CURRENT);
-        deferredRequests = new DeferredRequests(core);
+    GatewayShard(
+            GatewaySettings settings,
+            GatewayClock clock,
+            BarrierScheduler barriers,
+            GatewayCounters counters,
+            DeviceSlots slots,
+            SessionStates sessions,
+            Handlers handlers) {
+        this.settings = settings;
+        this.clock = clock;
+        this.barriers = barriers;
+        this.counters = counters;
+        this.slots = slots;
+        this.sessions = sessions;
+        confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, counters);
+        requestQueue = new RequestQueue(counters);
+        urgentQueue = new RequestQueue(counters);
+        rateLimiter = new DeviceRateLimiter(settings, counters);
+        confirmationRateLimiter = new DeviceRateLimiter(settings, counters);
+        pushes = handlers.pushes();
+        recorder = handlers.recorder();
+        optOuts = handlers.optOuts();
+        syncs = handlers.syncs();
+        uploads = handlers.uploads();
+        deferredRequests = new DeferredRequests(barriers, counters);
+    }
+
+    public DeviceSlots getSlots() {
+        return slots;
     }
 
     public DeferredRequests getDeferredRequests() {
@@ -90,21 +116,21 @@ public final class GatewayShard implements Worker {
 
     /** Such a device has short timeouts, and would give up its session if it had to wait for a burst. */
     private boolean isReturning(int deviceIndex) {
-        int slot = core.getLayout().findSlot(deviceIndex);
+        int slot = slots.findSlot(deviceIndex);
         return slot != DenseSlots.NOT_FOUND
-                && sessions.isReturning(slot, core.getSettings().silentSessionS() / 2, core.getMonotonicMillis());
+                && sessions.isReturning(slot, settings.silentSessionS() / 2, clock.getMonotonicMillis());
     }
 
     @Override
     public boolean runOnce() {
-        nowMillis = core.getMonotonicMillis();
+        nowMillis = clock.getMonotonicMillis();
         pushes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
         urgentQueue.advanceTo(nowMillis);
         applyShadowChanges();
         recorder.publishDigestIfDue(nowMillis);
-        if (!core.hasCaughtUp()) {
-            core.getBarriers().requestSyncBarrier();
+        if (!barriers.hasCaughtUp()) {
+            barriers.requestSyncBarrier();
         }
         deferredRequests.runDueHandlers();
         boolean hadReplies = syncs.sendReplies(nowMillis);
@@ -140,13 +166,13 @@ public final class GatewayShard implements Worker {
             @Nullable DeviceLink link,
             Responder<SyncReply> responder) {
         // An opt-out is honored whatever the device's request rate.
-        recordOptOutState(deviceIndex, keyGeneration, request.status());
+        optOuts.recordOptOutState(deviceIndex, keyGeneration, request.status());
         if (!tryAdmitRequest(deviceIndex)) {
             return;
         }
-        core.getCounters().incrementCount(GatewayCounter.SYNCS);
+        counters.incrementCount(GatewayCounter.SYNCS);
         if (link != null) {
-            int slot = core.getLayout().getSlot(deviceIndex);
+            int slot = slots.getSlot(deviceIndex);
             pushes.handleDeviceContact(slot);
             sessions.recordSync(slot, request, link, nowMillis);
             pushes.scheduleProbe(slot, request.probeDelayMillis());
@@ -157,9 +183,9 @@ public final class GatewayShard implements Worker {
 
     /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */
     public void handleConfirmation(int deviceIndex, int keyGeneration, Confirmation confirmation) {
-        recordOptOutState(deviceIndex, keyGeneration, confirmation.status());
-        if (confirmationRateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis)) {
-            core.getCounters().incrementCount(GatewayCounter.CONFIRMATIONS);
+        optOuts.recordOptOutState(deviceIndex, keyGeneration, confirmation.status());
+        if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
+            counters.incrementCount(GatewayCounter.CONFIRMATIONS);
             recorder.recordStatus(deviceIndex, confirmation.status());
         }
     }
@@ -167,14 +193,14 @@ public final class GatewayShard implements Worker {
     /** Takes current readings. The reply follows their commit. */
     public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
         if (tryAdmitRequest(deviceIndex)) {
-            sessions.recordContact(core.getLayout().getSlot(deviceIndex), nowMillis);
+            sessions.recordContact(slots.getSlot(deviceIndex), nowMillis);
             uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
         }
     }
 
     /** Charges one authenticated request to the device's rate limit, and returns whether it may proceed. */
     private boolean tryAdmitRequest(int deviceIndex) {
-        return rateLimiter.tryAcquire(core.getLayout().getSlot(deviceIndex), nowMillis);
+        return rateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis);
     }
 
     /** Called by the apply thread. The changes that the shard has not taken yet merge into one bitmap. */
@@ -183,31 +209,16 @@ public final class GatewayShard implements Worker {
                 pending -> pending == null ? deviceIndexes : RoaringBitmap.or(pending, deviceIndexes));
     }
 
-    private void recordOptOutState(int deviceIndex, int keyGeneration, DeviceStatus status) {
-        if (status.optOutCounter() > 0) {
-            sessions.recordOptOutState(core.getLayout().getSlot(deviceIndex), keyGeneration, status);
-            // Before the catch-up, the key may be a revoked one. The device repeats its counter in every status.
-            if (core.hasCaughtUp()
-                    && status.optOutCounter() > core.getRegistry().getOptOutCounter(deviceIndex)) {
-                core.getControl()
-                        .submitLocalOptOut(deviceIndex, keyGeneration, status.optOutCounter(), status.isOptedOut());
-            }
-        }
-    }
-
     private void applyShadowChanges() {
         RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
         if (deviceIndexes != null) {
-            ShardLayout layout = core.getLayout();
             // A hold is never extended, so that a series of rounds cannot starve the requests.
-            if (deviceIndexes.getCardinality() / layout.shardCount() >= MIN_BURST_DEVICE_COUNT
+            if (deviceIndexes.getCardinality() / slots.getShardCount() >= MIN_BURST_DEVICE_COUNT
                     && nowMillis >= holdEndMillis + 2 * BURST_HOLD_MILLIS) {
                 holdEndMillis = nowMillis + BURST_HOLD_MILLIS;
             }
             deviceIndexes.forEach((int deviceIndex) -> {
-                int slot = layout.getShardIndex(deviceIndex) == shardIndex
-                        ? layout.findSlot(deviceIndex)
-                        : DenseSlots.NOT_FOUND;
+                int slot = slots.findSlot(deviceIndex);
                 if (slot != DenseSlots.NOT_FOUND) {
                     pushes.handleCommandChange(slot);
                 }

@@ -4,8 +4,10 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.digest.DigestWriter;
+import io.gridshed.gateway.proto.Digest;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
+import java.util.function.Consumer;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
 final class ObservationRecorder {
@@ -14,7 +16,10 @@ final class ObservationRecorder {
 
     private static final int IDLE_INTERVAL_MILLIS = 1000;
 
-    private final GatewayCore core;
+    private final GatewayClock clock;
+    private final GatewayCounters counters;
+    private final Consumer<Digest> digestOutput;
+    private final DeviceSlots slots;
     private final PushScheduler pushes;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
@@ -22,18 +27,28 @@ final class ObservationRecorder {
     private boolean isUrgent;
     private long previousMillis;
 
-    ObservationRecorder(GatewayCore core, PushScheduler pushes) {
+    ObservationRecorder(
+            GatewayClock clock,
+            GatewayCounters counters,
+            ShadowTable shadows,
+            DeviceObservations observations,
+            Consumer<Digest> digestOutput,
+            DeviceSlots slots,
+            PushScheduler pushes) {
+        this.clock = clock;
+        this.counters = counters;
+        this.shadows = shadows;
+        this.observations = observations;
+        this.digestOutput = digestOutput;
+        this.slots = slots;
         this.pushes = pushes;
-        this.core = core;
-        shadows = core.getControl().getState().getShadows();
-        observations = core.getObservations();
     }
 
     void recordStatus(int deviceIndex, DeviceStatus status) {
         long appliedIndex = getLocalIndex(deviceIndex, status.appliedSequenceNumber());
         recordConfirmation(deviceIndex, appliedIndex);
-        if (core.getControl().isClockValid()) {
-            long regionTimeMillis = core.getControl().getRegionTimeMillis();
+        if (clock.isRegionTimeValid()) {
+            long regionTimeMillis = clock.getRegionTimeMillis();
             observations.recordContact(deviceIndex, regionTimeMillis);
             if (status.hasPower()) {
                 observations.recordMeasurement(
@@ -51,7 +66,7 @@ final class ObservationRecorder {
         boolean isDue = nowMillis / intervalMillis != previousMillis / intervalMillis || digest.isFull();
         previousMillis = nowMillis;
         if (isDue && !digest.isEmpty()) {
-            core.getDependencies().digestOutput().accept(digest.buildDigest());
+            digestOutput.accept(digest.buildDigest());
             digest = new DigestWriter();
             isUrgent = false;
         }
@@ -63,8 +78,8 @@ final class ObservationRecorder {
             observations.recordConfirmation(deviceIndex, appliedIndex);
             long commandIndex = shadows.getCommandIndex(deviceIndex);
             if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
-                core.getCounters().incrementCount(GatewayCounter.COMMANDS_CONFIRMED);
-                pushes.handleCommandConfirmed(core.getLayout().getSlot(deviceIndex));
+                counters.incrementCount(GatewayCounter.COMMANDS_CONFIRMED);
+                pushes.handleCommandConfirmed(slots.getSlot(deviceIndex));
                 isUrgent = true;
             }
         }

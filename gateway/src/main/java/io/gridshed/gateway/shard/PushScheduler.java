@@ -4,6 +4,7 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.gateway.shard.GatewaySettings.PushMode;
+import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,8 +66,12 @@ final class PushScheduler {
         }
     }
 
-    private final GatewayCore core;
-    private final int shardIndex;
+    private final GatewaySettings settings;
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final PeerLiveness peerLiveness;
+    private final DeviceSlots slots;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
     private final SessionStates sessions;
@@ -92,17 +97,29 @@ final class PushScheduler {
     private double pushAllowance;
     private long nowMillis;
 
-    PushScheduler(GatewayCore core, int shardIndex, SessionStates sessions) {
-        this.core = core;
-        this.shardIndex = shardIndex;
+    PushScheduler(
+            GatewaySettings settings,
+            GatewayClock clock,
+            BarrierScheduler barriers,
+            GatewayCounters counters,
+            PeerLiveness peerLiveness,
+            ShadowTable shadows,
+            DeviceObservations observations,
+            DeviceSlots slots,
+            SessionStates sessions) {
+        this.settings = settings;
+        this.clock = clock;
+        this.barriers = barriers;
+        this.counters = counters;
+        this.peerLiveness = peerLiveness;
+        this.shadows = shadows;
+        this.observations = observations;
+        this.slots = slots;
         this.sessions = sessions;
-        shadows = core.getControl().getState().getShadows();
-        observations = core.getObservations();
-        nowMillis = core.getMonotonicMillis();
+        nowMillis = clock.getMonotonicMillis();
         timers = new TimingWheel(RETRANSMISSION_TICK_MILLIS, nowMillis);
         probeTimers = new TimingWheel(PROBE_TICK_MILLIS, nowMillis);
-        pushesPerMillisecond =
-                core.getSettings().maxPushesPerS() / 1000.0 / core.getLayout().shardCount();
+        pushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
         retryBudget = new RetryBudget(pushesPerMillisecond);
         offlineRetryBudget = new RetryBudget(pushesPerMillisecond);
     }
@@ -181,7 +198,7 @@ final class PushScheduler {
 
     /** Sends one batch of releases, which need no barrier. Returns whether it did any work. */
     boolean sendReleases() {
-        return sendPushes(releases, core.getDefaultWriteDeadlineNanos());
+        return sendPushes(releases, clock.getDefaultWriteDeadlineNanos());
     }
 
     /** Sends one batch of curtailments if the send window is open. Returns whether it did any work. */
@@ -189,10 +206,10 @@ final class PushScheduler {
         if (curtailments.isEmpty()) {
             return false;
         }
-        core.getBarriers().requestBarrier();
-        Barrier barrier = core.getBarriers().getNewestCompleted();
-        return barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos())
-                && core.getControl().isClockValid()
+        barriers.requestBarrier();
+        Barrier barrier = barriers.getNewestCompleted();
+        return barrier.isSendWindowOpen(clock.getMonotonicNanos())
+                && clock.isRegionTimeValid()
                 && sendPushes(curtailments, barrier.writeDeadlineNanos());
     }
 
@@ -214,7 +231,7 @@ final class PushScheduler {
         if (queue.isEmpty() || allowedCount < 1) {
             return false;
         }
-        long regionTimeMillis = core.getControl().getRegionTimeMillis();
+        long regionTimeMillis = clock.getRegionTimeMillis();
         int sentCount = 0;
         for (int examinedCount = 0;
                 examinedCount < MAX_EXAMINED_COUNT && sentCount < allowedCount && !queue.isEmpty();
@@ -258,14 +275,16 @@ final class PushScheduler {
                 return false;
             }
 
-            if (state.expiresAtMillis() <= regionTimeMillis
-                    || sessions.isOptedOut(slot, core.getRegistry(), deviceIndex)) {
+            if (state.expiresAtMillis() <= regionTimeMillis || sessions.isOptedOut(slot, deviceIndex)) {
                 return false;
             }
         }
-        link.sendPush(deviceIndex, GatewayCore.createCommand(state, regionTimeMillis), writeDeadlineNanos);
+        link.sendPush(
+                deviceIndex,
+                new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
+                writeDeadlineNanos);
         if (isProbe && !isUnconfirmed(deviceIndex)) {
-            core.getCounters().incrementCount(GatewayCounter.PUSHES_PROBE);
+            counters.incrementCount(GatewayCounter.PUSHES_PROBE);
             return true;
         }
         int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
@@ -279,7 +298,6 @@ final class PushScheduler {
      * the commit: all nodes work through the same order at about the same rate, so that is when the primary sends.
      */
     private boolean deferStandbyPush(int slot) {
-        GatewaySettings settings = core.getSettings();
         if (attemptCounts[slot] != BEFORE_STANDBY_DELAY || settings.pushMode() == PushMode.BOTH) {
             return false;
         }
@@ -306,8 +324,8 @@ final class PushScheduler {
 
     private int computeTimeoutMillis(int slot) {
         if (attemptCounts[slot] == 0) {
-            return core.getSettings().standbyPushDelayMs()
-                    * (core.getPeerLiveness().areAllPeersAlive(nowMillis) ? LIVE_PRIMARY_DELAY_FACTOR : 1);
+            return settings.standbyPushDelayMs()
+                    * (peerLiveness.areAllPeersAlive(nowMillis) ? LIVE_PRIMARY_DELAY_FACTOR : 1);
         }
         int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, 2 * getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
         return timeoutMillis << Math.max(0, attemptCounts[slot] - ATTEMPTS_BEFORE_BACKOFF);
@@ -329,7 +347,7 @@ final class PushScheduler {
     private void countPush(boolean isStandby, int attemptCount) {
         GatewayCounter primaryCounter =
                 attemptCount == 1 ? GatewayCounter.PUSHES_FIRST : GatewayCounter.PUSHES_RETRANSMITTED;
-        core.getCounters().incrementCount(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
+        counters.incrementCount(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
     }
 
     private void enqueueIfUnconfirmed(int slot) {
@@ -352,8 +370,7 @@ final class PushScheduler {
     }
 
     private boolean isSilent(int slot) {
-        return sessions.getSecondsSinceContact(slot, nowMillis)
-                > core.getSettings().silentSessionS();
+        return sessions.getSecondsSinceContact(slot, nowMillis) > settings.silentSessionS();
     }
 
     private boolean isUnconfirmed(int deviceIndex) {
@@ -361,7 +378,7 @@ final class PushScheduler {
     }
 
     private int getDeviceIndex(int slot) {
-        return core.getLayout().getDeviceIndex(shardIndex, slot);
+        return slots.getDeviceIndex(slot);
     }
 
     private void ensureCapacity(int slot) {

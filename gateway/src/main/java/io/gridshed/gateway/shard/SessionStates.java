@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard knows from each device's last sync with this node, by slot. It holds no keys or addresses. */
 final class SessionStates {
+    private final DeviceRegistry registry;
     private @Nullable DeviceLink[] links = new DeviceLink[0];
     private boolean[] isPrimary = new boolean[0];
 
@@ -24,6 +25,10 @@ final class SessionStates {
 
     /** By slot: the key generation of its opt-out report. Most devices keep generation 0 and have no entry. */
     private final Int2IntOpenHashMap reportGenerations = new Int2IntOpenHashMap();
+
+    SessionStates(DeviceRegistry registry) {
+        this.registry = registry;
+    }
 
     void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
         ensureCapacity(slot);
@@ -61,7 +66,7 @@ final class SessionStates {
     }
 
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
-    boolean isOptedOut(int slot, DeviceRegistry registry, int deviceIndex) {
+    boolean isOptedOut(int slot, int deviceIndex) {
         return (optOutReports[slot] & 1) != 0
                 && optOutReports[slot] >>> 1 >= registry.getOptOutCounter(deviceIndex)
                 && reportGenerations.get(slot) == registry.getKeyGeneration(deviceIndex);

@@ -3,6 +3,7 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
+import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
@@ -11,6 +12,7 @@ import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Objects;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
@@ -22,6 +24,8 @@ final class SyncResponder {
     private static final int MAX_PENDING_COUNT = 1 << 16;
     private static final SyncReply UNAVAILABLE = new SyncReply.Unavailable(1000);
 
+    record NodeLists(String ownRegion, Map<String, NodeList> byRegion) {}
+
     private record PendingSync(
             int deviceIndex,
             SyncRequest request,
@@ -29,7 +33,12 @@ final class SyncResponder {
             long barrierNumber,
             long deadlineMillis) {}
 
-    private final GatewayCore core;
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final NodeLists nodeLists;
+    private final BacklogCreditAllocator credits;
+    private final DeviceSlots slots;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final SessionStates sessions;
@@ -39,20 +48,34 @@ final class SyncResponder {
     /** Ordered by barrier number. */
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
-    SyncResponder(GatewayCore core, SessionStates sessions, PushScheduler pushes) {
-        this.core = core;
+    SyncResponder(
+            GatewayClock clock,
+            BarrierScheduler barriers,
+            GatewayCounters counters,
+            DeviceRegistry registry,
+            ShadowTable shadows,
+            NodeLists nodeLists,
+            BacklogCreditAllocator credits,
+            DeviceSlots slots,
+            SessionStates sessions,
+            PushScheduler pushes) {
+        this.clock = clock;
+        this.barriers = barriers;
+        this.counters = counters;
+        this.registry = registry;
+        this.shadows = shadows;
+        this.nodeLists = nodeLists;
+        this.credits = credits;
+        this.slots = slots;
         this.sessions = sessions;
         this.pushes = pushes;
-        registry = core.getRegistry();
-        shadows = core.getControl().getState().getShadows();
-        GatewayDependencies dependencies = core.getDependencies();
-        nodeList = Objects.requireNonNull(dependencies.nodeLists().get(dependencies.region()));
+        nodeList = Objects.requireNonNull(nodeLists.byRegion().get(nodeLists.ownRegion()));
     }
 
     void addRequest(int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long nowMillis) {
         if (isKeepalive(deviceIndex, request)) {
             if (!request.isHeartbeat()) {
-                responder.sendReply(SyncReply.KEEPALIVE_ACK, core.getDefaultWriteDeadlineNanos());
+                responder.sendReply(SyncReply.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
             }
         } else if (pendingSyncs.size() >= MAX_PENDING_COUNT) {
             sendUnavailable(responder);
@@ -66,11 +89,11 @@ final class SyncResponder {
         if (pendingSyncs.isEmpty()) {
             return false;
         }
-        core.getBarriers().requestSyncBarrier();
-        Barrier barrier = core.getBarriers().getNewestCompleted();
-        boolean isSendWindowOpen = barrier.isSendWindowOpen(core.getTimeSource().getMonotonicNanos());
-        boolean isClockValid = core.getControl().isClockValid();
-        long regionTimeMillis = core.getControl().getRegionTimeMillis();
+        barriers.requestSyncBarrier();
+        Barrier barrier = barriers.getNewestCompleted();
+        boolean isSendWindowOpen = barrier.isSendWindowOpen(clock.getMonotonicNanos());
+        boolean isClockValid = clock.isRegionTimeValid();
+        long regionTimeMillis = clock.getRegionTimeMillis();
         int handledCount = 0;
         for (; handledCount < Worker.BATCH_SIZE && !pendingSyncs.isEmpty(); handledCount++) {
             PendingSync sync = pendingSyncs.getFirst();
@@ -101,16 +124,14 @@ final class SyncResponder {
             return false;
         }
         SequenceNumber applied = request.status().appliedSequenceNumber();
-        long recentNanos = core.getTimeSource().getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
-        Barrier barrier = core.getBarriers().getNewestCompleted();
+        long recentNanos = clock.getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
+        Barrier barrier = barriers.getNewestCompleted();
         boolean isCurrent =
                 applied.index() == shadows.getIndex(deviceIndex) && applied.epoch() == shadows.getEpoch(deviceIndex);
         // A reply would duplicate the push, and the device would confirm it with a further exchange.
         return barrier.number() > 0
                 && barrier.isSendWindowOpen(recentNanos)
-                && (isCurrent
-                        || (request.isHeartbeat()
-                                && pushes.isPushImminent(core.getLayout().getSlot(deviceIndex))))
+                && (isCurrent || (request.isHeartbeat() && pushes.isPushImminent(slots.getSlot(deviceIndex))))
                 && registry.isOwned(deviceIndex);
     }
 
@@ -124,22 +145,22 @@ final class SyncResponder {
         if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
             return true;
         }
-        int slot = core.getLayout().getSlot(deviceIndex);
-        if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, registry, deviceIndex))) {
+        int slot = slots.getSlot(deviceIndex);
+        if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, deviceIndex))) {
             return false;
         }
         UploadCredit credit = request.isPrimary()
-                ? core.getCredits().grantCredit(request.bufferedReadingCount(), nowMillis)
+                ? credits.grantCredit(request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
         var reply = new SyncReply.Current(
                 regionTimeMillis,
-                GatewayCore.createCommand(state, regionTimeMillis),
+                new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
                 credit,
                 request.nodeListVersion() == nodeList.getVersion() ? null : nodeList);
         sync.responder()
                 .sendReply(
                         reply,
-                        state.isCurtailment() ? barrier.writeDeadlineNanos() : core.getDefaultWriteDeadlineNanos());
+                        state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
         if (state.sequenceNumber().isNewerThan(request.status().appliedSequenceNumber())) {
             pushes.handleReplySent(slot);
         }
@@ -154,23 +175,22 @@ final class SyncResponder {
 
     /** Returns false for a removed device, which has no destination and keeps receiving its last release. */
     private boolean trySendRedirect(PendingSync sync) {
-        NodeList destination =
-                core.getDependencies().nodeLists().get(registry.getDestinationRegion(sync.deviceIndex()));
+        NodeList destination = nodeLists.byRegion().get(registry.getDestinationRegion(sync.deviceIndex()));
         if (destination != null) {
-            core.getCounters().incrementCount(GatewayCounter.SYNCS_REDIRECTED);
-            sync.responder().sendReply(new SyncReply.Redirect(destination), core.getDefaultWriteDeadlineNanos());
+            counters.incrementCount(GatewayCounter.SYNCS_REDIRECTED);
+            sync.responder().sendReply(new SyncReply.Redirect(destination), clock.getDefaultWriteDeadlineNanos());
         }
         return destination != null;
     }
 
     private void awaitNextBarrier(
             int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long deadlineMillis) {
-        pendingSyncs.addLast(new PendingSync(
-                deviceIndex, request, responder, core.getBarriers().getNextNumber(), deadlineMillis));
+        pendingSyncs.addLast(
+                new PendingSync(deviceIndex, request, responder, barriers.getNextNumber(), deadlineMillis));
     }
 
     private void sendUnavailable(Responder<SyncReply> responder) {
-        core.getCounters().incrementCount(GatewayCounter.SYNCS_UNAVAILABLE);
-        responder.sendReply(UNAVAILABLE, core.getDefaultWriteDeadlineNanos());
+        counters.incrementCount(GatewayCounter.SYNCS_UNAVAILABLE);
+        responder.sendReply(UNAVAILABLE, clock.getDefaultWriteDeadlineNanos());
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -21,7 +22,11 @@ final class UploadBatcher {
 
     private record SubmittedBatch(CompletableFuture<Void> commit, ArrayDeque<PendingUpload> uploads) {}
 
-    private final GatewayCore core;
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final DeviceRegistry registry;
+    private final BacklogCreditAllocator credits;
     private final ReadingSink sink;
     private final ReadingSink.Priority priority;
     private final ArrayDeque<SubmittedBatch> submittedBatches = new ArrayDeque<>();
@@ -31,10 +36,21 @@ final class UploadBatcher {
     private long openIntervalNumber;
     private int pendingCount;
 
-    UploadBatcher(GatewayCore core, ReadingSink.Priority priority) {
-        this.core = core;
+    UploadBatcher(
+            GatewayClock clock,
+            BarrierScheduler barriers,
+            GatewayCounters counters,
+            DeviceRegistry registry,
+            BacklogCreditAllocator credits,
+            ReadingSink sink,
+            ReadingSink.Priority priority) {
+        this.clock = clock;
+        this.barriers = barriers;
+        this.counters = counters;
+        this.registry = registry;
+        this.credits = credits;
+        this.sink = sink;
         this.priority = priority;
-        sink = core.getDependencies().readingSink();
     }
 
     void addUpload(int deviceIndex, ReadingChunk uploaded, Responder<UploadReply> responder, long nowMillis) {
@@ -49,13 +65,12 @@ final class UploadBatcher {
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
         // A node that has not caught up may have authenticated a revoked key.
-        if (!core.hasCaughtUp()
-                || (rejection != UploadRejection.NONE && !core.getControl().isClockConfirmed())) {
+        if (!barriers.hasCaughtUp() || (rejection != UploadRejection.NONE && !clock.isRegionTimeConfirmed())) {
             sendOutcome(upload, false, nowMillis);
             return;
         }
         if (rejection != UploadRejection.NONE || !isAcceptable(deviceIndex, chunk)) {
-            core.getCounters().incrementCount(GatewayCounter.UPLOADS_REFUSED);
+            counters.incrementCount(GatewayCounter.UPLOADS_REFUSED);
             // The rest of a backlog may follow a rejected chunk at once. Any other early retry would be refused again.
             boolean mayContinue = rejection != UploadRejection.NONE && priority == ReadingSink.Priority.BACKLOG;
             sendReply(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
@@ -120,7 +135,7 @@ final class UploadBatcher {
     /** A reading belongs to the owner at the start of its interval. The sink forwards those of earlier owners. */
     private long countReadingsBeforeRelease(int deviceIndex, ReadingChunk chunk) {
         return Math.ceilDiv(
-                core.getRegistry().getOwnershipEndMillis(deviceIndex) - chunk.getFirstIntervalStartMillis(),
+                registry.getOwnershipEndMillis(deviceIndex) - chunk.getFirstIntervalStartMillis(),
                 1000L * chunk.getIntervalSeconds());
     }
 
@@ -139,14 +154,12 @@ final class UploadBatcher {
     private void sendOutcome(PendingUpload upload, boolean isDurable, long nowMillis) {
         UploadCredit credit = UploadCredit.NONE;
         if (priority == ReadingSink.Priority.BACKLOG) {
-            credit = isDurable
-                    ? BacklogCreditAllocator.CONTINUATION
-                    : core.getCredits().scheduleRetry(nowMillis);
+            credit = isDurable ? BacklogCreditAllocator.CONTINUATION : credits.scheduleRetry(nowMillis);
         }
         if (isDurable) {
-            core.getCounters().addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
+            counters.addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
         } else {
-            core.getCounters().incrementCount(GatewayCounter.UPLOADS_DEFERRED);
+            counters.incrementCount(GatewayCounter.UPLOADS_DEFERRED);
         }
         sendReply(upload, isDurable ? upload.readingCount() : 0, credit, UploadRejection.NONE);
     }
@@ -160,6 +173,6 @@ final class UploadBatcher {
                                 credit,
                                 rejection,
                                 rejection == UploadRejection.NONE ? 0 : upload.readingCount()),
-                        core.getDefaultWriteDeadlineNanos());
+                        clock.getDefaultWriteDeadlineNanos());
     }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.udp;
 
-import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.coap.DatagramInput;
 import io.gridshed.gateway.coap.DatagramOutput;
 import io.gridshed.gateway.coap.RoutedAddress;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,16 +30,16 @@ final class UdpSocket implements DatagramOutput {
     private record PendingDatagram(int offset, int length, InetSocketAddress destination, long writeDeadlineNanos) {}
 
     private final List<DatagramChannel> channels;
-    private final TimeSource timeSource;
+    private final LongSupplier nanoClock;
     private final GatewayCounters counters;
     private final List<PendingDatagram> pendingDatagrams = new ArrayList<>();
     private final byte[] pendingBytes = new byte[Worker.BATCH_SIZE * Coap.MAX_DATAGRAM_LENGTH];
     private int pendingLength;
     private long receivedCount;
 
-    UdpSocket(List<DatagramChannel> channels, TimeSource timeSource, GatewayCounters counters) {
+    UdpSocket(List<DatagramChannel> channels, LongSupplier nanoClock, GatewayCounters counters) {
         this.channels = channels;
-        this.timeSource = timeSource;
+        this.nanoClock = nanoClock;
         this.counters = counters;
     }
 
@@ -99,7 +99,7 @@ final class UdpSocket implements DatagramOutput {
         ByteBuf buffer =
                 channels.getFirst().alloc().directBuffer(pendingLength).writeBytes(pendingBytes, 0, pendingLength);
         int writtenChannelMask = 0;
-        long nowNanos = timeSource.getMonotonicNanos();
+        long nowNanos = nanoClock.getAsLong();
         for (PendingDatagram datagram : pendingDatagrams) {
             int localIndex = RoutedAddress.getLocalIndex(datagram.destination());
             DatagramChannel channel = channels.get(localIndex);

@@ -31,8 +31,9 @@ public final class UdpTransport implements AutoCloseable {
 
     private UdpTransport(GatewayCore core, byte[] deviceSecret, SocketProvider provider, int hostCount) {
         this.provider = provider;
-        deviceSockets = createSockets(core, provider, core.getShards().size(), hostCount);
-        backlogSockets = createSockets(core, provider, core.getBacklogWorkers().size(), hostCount);
+        deviceSockets = createSockets(core, provider, core.getShards().workers().size(), hostCount);
+        backlogSockets =
+                createSockets(core, provider, core.getBacklogWorkers().workers().size(), hostCount);
         binding = new CoapBinding(core, deviceSecret, new SecureRandom(), deviceSockets::get, backlogSockets::get);
     }
 
@@ -51,14 +52,14 @@ public final class UdpTransport implements AutoCloseable {
         try {
             transport.startThreads(
                     "gateway-shard-",
-                    core.getShards(),
+                    core.getShards().workers(),
                     transport.deviceSockets,
                     binding::createDeviceInput,
                     createAddresses(hosts, devicePort),
                     pollIntervalMillis);
             transport.startThreads(
                     "gateway-backlog-",
-                    core.getBacklogWorkers(),
+                    core.getBacklogWorkers().workers(),
                     transport.backlogSockets,
                     binding::createBacklogInput,
                     createAddresses(hosts, backlogPort),
@@ -121,7 +122,7 @@ public final class UdpTransport implements AutoCloseable {
                         bufferBytes,
                         SocketProvider.SOCKET_BUFFER_BYTES);
             }
-            sockets.add(new UdpSocket(channels, core.getTimeSource(), core.getCounters()));
+            sockets.add(new UdpSocket(channels, core.getClock()::getMonotonicNanos, core.getCounters()));
         }
         return sockets;
     }

@@ -39,7 +39,11 @@ class ConnectionLimitsTest {
         channel.freezeTime();
         channel.pipeline()
                 .addLast(new LoginHandler(
-                        gateway.getCore(), new ConnectionTable(), budget, gateway.getDeviceSecret(), 1));
+                        ConnectionContext.createContext(gateway.getCore(), new ConnectionTable()),
+                        gateway.getCore().getBarriers(),
+                        budget,
+                        gateway.getDeviceSecret(),
+                        1));
     }
 
     @Test

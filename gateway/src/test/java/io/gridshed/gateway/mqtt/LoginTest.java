@@ -102,7 +102,13 @@ class LoginTest {
 
     private EmbeddedChannel openChannel() {
         return new EmbeddedChannel(
-                new MqttDecoder(), new LoginHandler(gateway.getCore(), table, budget, gateway.getDeviceSecret(), 1));
+                new MqttDecoder(),
+                new LoginHandler(
+                        ConnectionContext.createContext(gateway.getCore(), table),
+                        gateway.getCore().getBarriers(),
+                        budget,
+                        gateway.getDeviceSecret(),
+                        1));
     }
 
     private EmbeddedChannel logIn() {
@@ -149,7 +155,7 @@ class LoginTest {
     private void runForThreeSeconds(EmbeddedChannel channel) {
         for (int step = 0; step < 300; step++) {
             gateway.advanceClock(10);
-            gateway.getCore().getShards().forEach(GatewayShard::runOnce);
+            gateway.getCore().getShards().workers().forEach(GatewayShard::runOnce);
             channel.advanceTimeBy(10, TimeUnit.MILLISECONDS);
             channel.runPendingTasks();
         }

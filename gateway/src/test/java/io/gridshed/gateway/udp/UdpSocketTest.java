@@ -22,7 +22,8 @@ class UdpSocketTest {
     void dropsDatagramWhoseWriteDeadlineHasPassed() throws IOException {
         SocketProvider provider = SocketProvider.getDefault();
         var counters = new GatewayCounters();
-        var socket = new UdpSocket(List.of(provider.createDatagramChannel(false)), SystemTimeSource.INSTANCE, counters);
+        var socket = new UdpSocket(
+                List.of(provider.createDatagramChannel(false)), SystemTimeSource.INSTANCE::getMonotonicNanos, counters);
         var hasSent = new AtomicBoolean();
         try (var device = new DatagramSocket(ANY_PORT)) {
             var destination = (InetSocketAddress) device.getLocalSocketAddress();

@@ -3,9 +3,6 @@ package io.gridshed.protocol.crypto;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.security.GeneralSecurityException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
 
 /** The AES-128 block function of the JDK. A key or block is a pair of big-endian longs. Not thread-safe. */
 public final class AesBlockCipher {

@@ -34,8 +34,8 @@ final class GatewayDriver {
     GatewayDriver(SimulatedProcess process, GatewayDependencies dependencies, HomeNetwork homeNetwork) {
         this.process = process;
         GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
-        workers.addAll(core.getShards());
-        workers.addAll(core.getBacklogWorkers());
+        workers.addAll(core.getShards().workers());
+        workers.addAll(core.getBacklogWorkers().workers());
         Host host = process.getHost();
         DatagramOutput output = (array, length, destination, writeDeadlineNanos) -> {
             if (host.getMonotonicNanos() - writeDeadlineNanos <= 0) {
