@@ -1,0 +1,8 @@
+package io.gridshed.gateway.socket;
+
+/** Takes the datagrams of one socket, on the thread that reads it. */
+@FunctionalInterface
+public interface DatagramInput {
+    /** Takes the first {@code length} bytes of {@code array}. Both objects are valid only during the call. */
+    void receiveDatagram(byte[] array, int length, PeerAddress sender);
+}
