@@ -16,8 +16,8 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
-import io.gridshed.gateway.udp.LocalAddresses;
-import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.gateway.socket.SocketProvider;
+import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
@@ -74,9 +74,11 @@ public final class Gateway implements AutoCloseable {
                 .map(peer -> context.channels().getChannel(peer.id()))
                 .toList();
         var publisher = new DigestPublisher(node.site(), node.id(), peers, context.createTaskRunner());
+        GatewaySettings settings =
+                config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS);
         GatewayCore core = GatewayCore.createCore(
-                config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
-                Runtime.getRuntime().availableProcessors(),
+                settings,
+                UdpPorts.PROCESSOR_COUNT,
                 new GatewayDependencies(
                         control,
                         observations,
@@ -90,17 +92,11 @@ public final class Gateway implements AutoCloseable {
                 deviceSecret,
                 node.getBindAddress(NodePort.MQTT),
                 secrets.getNodeCertificateFile(node.id()),
-                secrets.getNodeKeyFile(node.id()),
-                provider);
+                secrets.getNodeKeyFile(node.id()));
         UdpTransport udpTransport;
         try {
-            udpTransport = UdpTransport.startTransport(
-                    core,
-                    deviceSecret,
-                    LocalAddresses.listAddresses(node.bindHost(), node.publicHost()),
-                    node.getPort(NodePort.DEVICE_UDP),
-                    node.getPort(NodePort.BACKLOG_UDP),
-                    provider);
+            udpTransport =
+                    UdpTransport.startTransport(core, deviceSecret, UdpPorts.bindPorts(node, settings, provider));
         } catch (IOException e) {
             mqttTransport.close();
             throw e;

@@ -3,7 +3,7 @@ package io.gridshed.gateway;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.gateway.socket.SocketProvider;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.NodeContext;

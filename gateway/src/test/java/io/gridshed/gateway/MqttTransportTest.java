@@ -9,7 +9,7 @@ import com.google.common.io.Closer;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.core.readings.ReadingSink.Priority;
-import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.gateway.socket.SocketProvider;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DesiredState;

@@ -11,6 +11,7 @@ import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -27,7 +28,8 @@ import org.junit.jupiter.api.Test;
 /** All durations are simulated time. */
 class SessionTest {
     private static final int DEVICE_COUNT = 40;
-    private static final InetSocketAddress OTHER_ADDRESS = new InetSocketAddress(InetAddress.getLoopbackAddress(), 9);
+    private static final PeerAddress OTHER_ADDRESS =
+            PeerAddress.fromSocketAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 9));
 
     private final SimulatedCell cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
 
@@ -140,7 +142,8 @@ class SessionTest {
         cell.devices.get(3).agent.notifyLinkUp(cell.clock.getElapsedMillis());
         cell.runFor(3000);
         for (Request request : List.copyOf(cell.requests)) {
-            cell.nodes.forEach(node -> node.deviceInput.receiveDatagram(request.datagram(), OTHER_ADDRESS));
+            cell.nodes.forEach(node ->
+                    node.deviceInput.receiveDatagram(request.datagram(), request.datagram().length, OTHER_ADDRESS));
         }
 
         cell.log.curtailAllDevices("E1");
@@ -215,8 +218,8 @@ class SessionTest {
             byte[] datagram = Arrays.copyOf(original, attempt % 2 == 0 ? original.length : random.nextInt(1, 200));
             datagram[random.nextInt(datagram.length)] ^= (byte) random.nextInt(1, 256);
             SimulatedCell.Node node = cell.nodes.get(attempt % 3);
-            node.deviceInput.receiveDatagram(datagram, OTHER_ADDRESS);
-            node.backlogInput.receiveDatagram(datagram, OTHER_ADDRESS);
+            node.deviceInput.receiveDatagram(datagram, datagram.length, OTHER_ADDRESS);
+            node.backlogInput.receiveDatagram(datagram, datagram.length, OTHER_ADDRESS);
         }
         cell.runFor(2000);
 

@@ -7,7 +7,6 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.gateway.coap.CoapBinding;
-import io.gridshed.gateway.coap.DatagramInput;
 import io.gridshed.gateway.digest.Digests;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.gateway.shard.GatewayCore;
@@ -15,6 +14,8 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.Worker;
+import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
@@ -155,7 +156,8 @@ final class SimulatedCell {
             scheduleDelivery(() -> {
                 Node node = nodes.get(nodeIndex);
                 (request.kind() == MessageKind.BACKLOG_UPLOAD ? node.backlogInput : node.deviceInput)
-                        .receiveDatagram(request.datagram(), sender);
+                        .receiveDatagram(
+                                request.datagram(), request.datagram().length, PeerAddress.fromSocketAddress(sender));
             });
         }
     }
@@ -229,11 +231,11 @@ final class SimulatedCell {
         }
 
         /** It ignores the write deadline, so that tests observe what the core itself decides to send. */
-        private void sendDatagram(byte[] array, int length, InetSocketAddress destination, long writeDeadlineNanos) {
+        private void sendDatagram(byte[] array, int length, PeerAddress destination, long writeDeadlineNanos) {
             long connectionId = runtime.readConnectionId(array, 0, length);
             if (connectionId < 0
                     || connectionId >= devices.size()
-                    || !destination.equals(getDeviceAddress((int) connectionId))) {
+                    || !destination.toSocketAddress().equals(getDeviceAddress((int) connectionId))) {
                 return;
             }
             TestDevice device = devices.get((int) connectionId);

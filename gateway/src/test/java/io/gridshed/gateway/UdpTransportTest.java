@@ -12,7 +12,7 @@ import io.gridshed.client.config.NodePort;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink.Priority;
-import io.gridshed.gateway.udp.SocketProvider;
+import io.gridshed.gateway.socket.SocketProvider;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -52,7 +52,7 @@ class UdpTransportTest {
     private DatagramChannel socket;
 
     static Stream<SocketProvider> listProviders() {
-        return Stream.of(SocketProvider.getDefault(), SocketProvider.NIO).distinct();
+        return Stream.of(SocketProvider.getDefault(), SocketProvider.PORTABLE).distinct();
     }
 
     @BeforeEach

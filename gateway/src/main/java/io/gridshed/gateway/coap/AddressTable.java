@@ -1,47 +1,45 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.gateway.shard.ShardLayout;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
+import io.gridshed.gateway.socket.PeerAddress;
 import java.util.Arrays;
 
-/** The last socket address of each slot's device, IPv4 or IPv6, and its {@link RoutedAddress local index}, in 19 bytes. */
+/** The last address of each slot's device: 8 bytes for IPv4, and 16 more up to the highest slot that has used IPv6. */
 final class AddressTable {
-    private static final int IPV4_LENGTH = 4;
-    private static final int IPV6_LENGTH = 16;
-    private static final int ENTRY_LENGTH = IPV6_LENGTH + Short.BYTES + Byte.BYTES;
-    private static final byte[] IPV4_MAPPED_PREFIX = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1};
+    private static final int PORT_SHIFT = 32;
+    private static final int LOCAL_INDEX_SHIFT = 48;
+    private static final long IPV6_FLAG = 1L << 56;
 
-    private byte[] entries = new byte[0];
+    /** Per slot, from the lowest bit: the IPv4 host, the port, the local index and {@link #IPV6_FLAG}. */
+    private long[] entries = new long[0];
 
-    void setAddress(int slot, InetSocketAddress address) {
-        int offset = slot * ENTRY_LENGTH;
-        if (offset >= entries.length) {
-            entries = Arrays.copyOf(entries, ShardLayout.computeCapacity(slot) * ENTRY_LENGTH);
+    private long[] ipv6Hosts = new long[0];
+
+    void setAddress(int slot, PeerAddress address) {
+        if (slot >= entries.length) {
+            entries = Arrays.copyOf(entries, ShardLayout.computeCapacity(slot));
         }
-        byte[] host = address.getAddress().getAddress();
-        if (host.length == IPV4_LENGTH) {
-            System.arraycopy(IPV4_MAPPED_PREFIX, 0, entries, offset, IPV4_MAPPED_PREFIX.length);
+        entries[slot] = (long) address.getLocalIndex() << LOCAL_INDEX_SHIFT
+                | (long) address.getPort() << PORT_SHIFT
+                | (address.isIpv4() ? Integer.toUnsignedLong((int) address.getHostLow()) : IPV6_FLAG);
+        if (!address.isIpv4()) {
+            if (2 * slot >= ipv6Hosts.length) {
+                ipv6Hosts = Arrays.copyOf(ipv6Hosts, 2 * ShardLayout.computeCapacity(slot));
+            }
+            ipv6Hosts[2 * slot] = address.getHostHigh();
+            ipv6Hosts[2 * slot + 1] = address.getHostLow();
         }
-        System.arraycopy(host, 0, entries, offset + IPV6_LENGTH - host.length, host.length);
-        entries[offset + IPV6_LENGTH] = (byte) (address.getPort() >>> Byte.SIZE);
-        entries[offset + IPV6_LENGTH + 1] = (byte) address.getPort();
-        entries[offset + ENTRY_LENGTH - 1] = (byte) RoutedAddress.getLocalIndex(address);
     }
 
     /** The slot must have an address. */
-    InetSocketAddress getAddress(int slot) {
-        int offset = slot * ENTRY_LENGTH;
-        int port = (entries[offset + IPV6_LENGTH] & 0xFF) << Byte.SIZE | (entries[offset + IPV6_LENGTH + 1] & 0xFF);
-        try {
-            // InetAddress turns an IPv4-mapped address into an Inet4Address.
-            return new RoutedAddress(
-                    InetAddress.getByAddress(Arrays.copyOfRange(entries, offset, offset + IPV6_LENGTH)),
-                    port,
-                    entries[offset + ENTRY_LENGTH - 1]);
-        } catch (UnknownHostException e) {
-            throw new IllegalStateException("An address of 16 bytes is invalid at slot=" + slot, e);
+    void readAddress(int slot, PeerAddress target) {
+        long entry = entries[slot];
+        int port = (char) (entry >>> PORT_SHIFT);
+        int localIndex = (int) (entry >>> LOCAL_INDEX_SHIFT) & PeerAddress.MAX_LOCAL_INDEX;
+        if ((entry & IPV6_FLAG) == 0) {
+            target.setAddress(0, PeerAddress.mapIpv4Host((int) entry), port, localIndex);
+        } else {
+            target.setAddress(ipv6Hosts[2 * slot], ipv6Hosts[2 * slot + 1], port, localIndex);
         }
     }
 }

@@ -4,16 +4,17 @@ import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.gateway.socket.DatagramOutput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.session.BacklogEndpoint;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromDevice;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.wire.ByteWriter;
-import java.net.InetSocketAddress;
 
 /** Verifies and answers the datagrams of one backlog worker. Only that worker's thread calls it. */
-final class CoapBacklogWorker {
+final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
     private final GatewayClock clock;
     private final GatewayCounters counters;
     private final BacklogWorker worker;
@@ -35,14 +36,11 @@ final class CoapBacklogWorker {
         this.output = output;
     }
 
-    void handleDatagram(byte[] datagram, InetSocketAddress sender) {
-        header.parseDatagram(datagram, 0, datagram.length);
+    @Override
+    public void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender) {
+        header.parseDatagram(array, 0, length);
         switch (endpoint.verifyDatagram(header)) {
-            case FromDevice.BacklogUpload upload ->
-                worker.handleUpload(header.getDeviceIndex(), upload.chunk(), (reply, writeDeadlineNanos) -> {
-                    endpoint.writeUploadReply(upload, reply, writer);
-                    output.sendDatagram(writer.getArray(), writer.getLength(), sender, writeDeadlineNanos);
-                });
+            case FromDevice.BacklogUpload upload -> handleUpload(deviceIndex, upload, sender.createCopy());
             case FromDevice.Rejection.NO_SESSION -> {
                 counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
                 NodeEndpoint.writeRejection(header, writer);
@@ -58,5 +56,12 @@ final class CoapBacklogWorker {
                 }
             }
         }
+    }
+
+    private void handleUpload(int deviceIndex, FromDevice.BacklogUpload upload, PeerAddress sender) {
+        worker.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
+            endpoint.writeUploadReply(upload, reply, writer);
+            output.sendDatagram(writer.getArray(), writer.getLength(), sender, writeDeadlineNanos);
+        });
     }
 }

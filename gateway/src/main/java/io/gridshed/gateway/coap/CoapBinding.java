@@ -8,13 +8,15 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.shard.WorkerGroup;
+import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.gateway.socket.DatagramOutput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.session.BacklogEndpoint;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DatagramHeader.Kind;
 import io.gridshed.protocol.session.DeviceKeySource;
 import io.gridshed.protocol.session.ProcessSecret;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -75,13 +77,15 @@ public final class CoapBinding {
     /** Returns a new input for one socket of the device port. */
     public DatagramInput createDeviceInput() {
         var header = new DatagramHeader();
-        return (datagram, sender) -> routeDeviceDatagram(header, datagram, sender);
+        var pool = new DatagramPool();
+        return (array, length, sender) -> routeDeviceDatagram(header, pool, array, length, sender);
     }
 
     /** Returns a new input for one socket of the backlog port. */
     public DatagramInput createBacklogInput() {
         var header = new DatagramHeader();
-        return (datagram, sender) -> routeBacklogDatagram(header, datagram, sender);
+        var pool = new DatagramPool();
+        return (array, length, sender) -> routeBacklogDatagram(header, pool, array, length, sender);
     }
 
     /** Returns the approximate number of OSCORE sessions. */
@@ -89,8 +93,9 @@ public final class CoapBinding {
         return shards.stream().mapToInt(CoapShard::getSessionCount).sum();
     }
 
-    private void routeDeviceDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
-        Kind kind = header.parseDatagram(datagram, 0, datagram.length);
+    private void routeDeviceDatagram(
+            DatagramHeader header, DatagramPool pool, byte[] array, int length, PeerAddress sender) {
+        Kind kind = header.parseDatagram(array, 0, length);
         int deviceIndex = switch (kind) {
             case HELLO -> registry.findDeviceIndex(header.getDeviceId());
             case REQUEST, RESPONSE ->
@@ -110,21 +115,23 @@ public final class CoapBinding {
         (kind == Kind.RESPONSE
                         ? shard.getConfirmationQueue()
                         : shard.selectRequestQueue(deviceIndex, header.isUrgentHandshake()))
-                .submitTask(() -> coapShard.handleDatagram(deviceIndex, datagram, sender));
+                .submitTask(pool.createTask(coapShard, deviceIndex, array, length, sender));
     }
 
-    private void routeBacklogDatagram(DatagramHeader header, byte[] datagram, InetSocketAddress sender) {
-        if (header.parseDatagram(datagram, 0, datagram.length) != Kind.REQUEST && !header.needsReset()) {
+    private void routeBacklogDatagram(
+            DatagramHeader header, DatagramPool pool, byte[] array, int length, PeerAddress sender) {
+        if (header.parseDatagram(array, 0, length) != Kind.REQUEST && !header.needsReset()) {
             counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
-        int workerIndex = header.needsReset() ? 0 : backlogGroup.layout().getShardIndex(header.getDeviceIndex());
+        int deviceIndex = header.needsReset() ? DeviceIdTable.NOT_FOUND : header.getDeviceIndex();
+        int workerIndex = header.needsReset() ? 0 : backlogGroup.layout().getShardIndex(deviceIndex);
         CoapBacklogWorker worker = backlogWorkers.get(workerIndex);
         backlogGroup
                 .workers()
                 .get(workerIndex)
                 .getRequestQueue()
-                .submitTask(() -> worker.handleDatagram(datagram, sender));
+                .submitTask(pool.createTask(worker, deviceIndex, array, length, sender));
     }
 
     private static DeviceKeySource createKeySource(DeviceRegistry registry, byte[] deviceSecret) {

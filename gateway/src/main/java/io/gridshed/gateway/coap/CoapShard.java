@@ -11,6 +11,8 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.shard.SessionReplacements;
+import io.gridshed.gateway.socket.DatagramOutput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.session.DatagramHeader;
@@ -21,10 +23,10 @@ import io.gridshed.protocol.session.ProcessSecret;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.net.InetSocketAddress;
+import java.util.Arrays;
 
 /** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
-final class CoapShard implements DeviceLink {
+final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
@@ -35,6 +37,7 @@ final class CoapShard implements DeviceLink {
     private final SessionReplacements replacements;
     private final SessionTable sessions = new SessionTable();
     private final AddressTable addresses = new AddressTable();
+    private final PeerAddress pushDestination = new PeerAddress();
     private final NodeEndpoint endpoint;
     private final DatagramHeader header = new DatagramHeader();
     private final ByteWriter writer = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
@@ -62,15 +65,15 @@ final class CoapShard implements DeviceLink {
         endpoint = new NodeEndpoint(secret, sessions, keys);
     }
 
-    /** @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND} */
-    void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
-        handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ false);
+    @Override
+    public void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender) {
+        handleDatagram(deviceIndex, array, length, sender, /* isAfterBarrier= */ false);
     }
 
-    private void handleDatagram(int deviceIndex, byte[] datagram, InetSocketAddress sender, boolean isAfterBarrier) {
-        DatagramHeader.Kind kind = header.parseDatagram(datagram, 0, datagram.length);
+    private void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender, boolean isAfterBarrier) {
+        DatagramHeader.Kind kind = header.parseDatagram(array, 0, length);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
-            handleUnknownSender(datagram, sender);
+            handleUnknownSender(array, length, sender);
             return;
         }
         int slot = getCheckedSlot(deviceIndex);
@@ -86,21 +89,16 @@ final class CoapShard implements DeviceLink {
             replacements.recordReplacement(deviceIndex);
         }
         switch (message) {
-            case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender);
+            case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender.createCopy());
             case FromDevice.PushResponse response ->
                 shard.handleConfirmation(deviceIndex, keyGenerations.get(slot), response.confirmation());
-            case FromDevice.Upload upload ->
-                shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
-                    if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
-                        sendWritten(sender, writeDeadlineNanos);
-                    }
-                });
+            case FromDevice.Upload upload -> handleUpload(deviceIndex, upload, sender.createCopy());
             case FromDevice.Rejection.NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
                 if (isAfterBarrier || barriers.hasCaughtUp() || !header.isUrgentHandshake()) {
                     sendRejection(sender);
                 } else {
-                    repeatAfterBarrier(deviceIndex, datagram, sender);
+                    repeatAfterBarrier(deviceIndex, Arrays.copyOf(array, length), sender.createCopy());
                 }
             }
             case FromDevice.Rejection.REPLAY -> counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
@@ -113,7 +111,8 @@ final class CoapShard implements DeviceLink {
     public void sendPush(int deviceIndex, Command command, long writeDeadlineNanos) {
         int slot = getCheckedSlot(deviceIndex);
         if (endpoint.writePush(deviceIndex, slot, command, writer) != NodeEndpoint.NO_SESSION) {
-            sendWritten(addresses.getAddress(slot), writeDeadlineNanos);
+            addresses.readAddress(slot, pushDestination);
+            sendWritten(pushDestination, writeDeadlineNanos);
         }
     }
 
@@ -123,42 +122,54 @@ final class CoapShard implements DeviceLink {
     }
 
     /** The device of a hello may be in a log entry that this node has yet to apply. */
-    private void handleUnknownSender(byte[] datagram, InetSocketAddress sender) {
+    private void handleUnknownSender(byte[] array, int length, PeerAddress sender) {
         if (header.needsReset()) {
             NodeEndpoint.writeReset(header, writer);
             sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
         } else if (header.getKind() == DatagramHeader.Kind.HELLO) {
-            shard.getDeferredRequests().addRequest(state -> {
-                header.parseDatagram(datagram, 0, datagram.length);
-                if (state == BarrierWait.State.COMPLETED
-                        && registry.findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
-                    sendRejection(sender);
-                } else {
-                    sendUnavailable(datagram, sender);
-                }
-            });
+            rejectHelloAfterBarrier(Arrays.copyOf(array, length), sender.createCopy());
         } else {
             sendRejection(sender);
         }
     }
 
-    private void repeatAfterBarrier(int deviceIndex, byte[] datagram, InetSocketAddress sender) {
+    private void rejectHelloAfterBarrier(byte[] datagram, PeerAddress sender) {
         shard.getDeferredRequests().addRequest(state -> {
-            if (state == BarrierWait.State.COMPLETED) {
-                handleDatagram(deviceIndex, datagram, sender, /* isAfterBarrier= */ true);
+            header.parseDatagram(datagram, 0, datagram.length);
+            if (state == BarrierWait.State.COMPLETED
+                    && registry.findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
+                sendRejection(sender);
             } else {
                 sendUnavailable(datagram, sender);
             }
         });
     }
 
-    private void sendUnavailable(byte[] request, InetSocketAddress sender) {
+    private void repeatAfterBarrier(int deviceIndex, byte[] datagram, PeerAddress sender) {
+        shard.getDeferredRequests().addRequest(state -> {
+            if (state == BarrierWait.State.COMPLETED) {
+                handleDatagram(deviceIndex, datagram, datagram.length, sender, /* isAfterBarrier= */ true);
+            } else {
+                sendUnavailable(datagram, sender);
+            }
+        });
+    }
+
+    private void sendUnavailable(byte[] request, PeerAddress sender) {
         header.parseDatagram(request, 0, request.length);
         NodeEndpoint.writeUnavailable(header, writer);
         sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
-    private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, InetSocketAddress sender) {
+    private void handleUpload(int deviceIndex, FromDevice.Upload upload, PeerAddress sender) {
+        shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
+            if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
+                sendWritten(sender, writeDeadlineNanos);
+            }
+        });
+    }
+
+    private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, PeerAddress sender) {
         if (sync.isNewest()) {
             addresses.setAddress(slot, sender);
         }
@@ -185,13 +196,13 @@ final class CoapShard implements DeviceLink {
         return slot;
     }
 
-    private void sendRejection(InetSocketAddress sender) {
+    private void sendRejection(PeerAddress sender) {
         counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
         NodeEndpoint.writeRejection(header, writer);
         sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
-    private void sendWritten(InetSocketAddress destination, long writeDeadlineNanos) {
+    private void sendWritten(PeerAddress destination, long writeDeadlineNanos) {
         output.sendDatagram(writer.getArray(), writer.getLength(), destination, writeDeadlineNanos);
     }
 }

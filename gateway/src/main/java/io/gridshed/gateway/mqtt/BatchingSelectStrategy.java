@@ -10,11 +10,14 @@ import java.util.concurrent.locks.LockSupport;
  * message costs about as much as the message. After an interval without work the loop blocks, and so costs nothing.
  */
 final class BatchingSelectStrategy implements SelectStrategy {
+    /** A push does not end the sleep, so it may wait this long. */
+    private static final int MAX_POLL_INTERVAL_MILLIS = 10;
+
     private final long pollIntervalNanos;
     private boolean hadWork;
 
     BatchingSelectStrategy(int pollIntervalMillis) {
-        pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(pollIntervalMillis);
+        pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(pollIntervalMillis, MAX_POLL_INTERVAL_MILLIS));
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.gridshed.gateway.mqtt;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
-import io.gridshed.gateway.udp.SocketProvider;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.server.node.ConnectionBudget;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,7 +14,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -25,6 +30,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -54,16 +60,19 @@ public final class MqttTransport implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final ConnectionBudget<Channel> budget;
 
-    private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext, SocketProvider provider) {
+    private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext) {
         shared = ConnectionContext.createContext(core, new ConnectionTable());
         barriers = core.getBarriers();
         this.deviceSecret = deviceSecret;
         this.tlsContext = tlsContext;
+        SelectStrategyFactory strategies =
+                () -> new BatchingSelectStrategy(shared.settings().pollIntervalMs());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 shared.shards().workers().size(),
                 new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
-                provider.createIoHandlerFactory(
-                        () -> new BatchingSelectStrategy(shared.settings().pollIntervalMs())));
+                Epoll.isAvailable()
+                        ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
+                        : NioIoHandler.newFactory(SelectorProvider.provider(), strategies));
         budget = new ConnectionBudget<>(
                 () -> ConnectionBudget.Limits.computeMqttLimits(
                         ConnectionBudget.readOpenFileLimit(), shared.settings().maxMqttConnectionCount()),
@@ -78,22 +87,17 @@ public final class MqttTransport implements AutoCloseable {
 
     /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
     public static MqttTransport startTransport(
-            GatewayCore core,
-            byte[] deviceSecret,
-            InetSocketAddress address,
-            Path certificateFile,
-            Path keyFile,
-            SocketProvider provider)
+            GatewayCore core, byte[] deviceSecret, InetSocketAddress address, Path certificateFile, Path keyFile)
             throws IOException {
         SslContext tlsContext = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
                 // A task would only return to the same event loop, and enter the handshake a second time.
                 .option(OpenSslContextOption.USE_TASKS, false)
                 .build();
-        var transport = new MqttTransport(core, deviceSecret, tlsContext, provider);
+        var transport = new MqttTransport(core, deviceSecret, tlsContext);
         ChannelFuture binding = new ServerBootstrap()
                 .group(transport.eventLoops)
-                .channel(provider.getServerChannelType())
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)

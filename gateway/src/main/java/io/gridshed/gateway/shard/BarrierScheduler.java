@@ -34,11 +34,18 @@ public final class BarrierScheduler {
     private final ControlReplica control;
     private final TimeSource timeSource;
     private final GatewayCounters counters;
+    private final Runnable completionListener;
     private final long intervalNanos;
     private final AtomicReference<Start> newestStart;
     private final AtomicReference<Barrier> newestCompleted;
 
-    BarrierScheduler(ControlReplica control, TimeSource timeSource, int intervalMillis, GatewayCounters counters) {
+    BarrierScheduler(
+            ControlReplica control,
+            TimeSource timeSource,
+            int intervalMillis,
+            GatewayCounters counters,
+            Runnable completionListener) {
+        this.completionListener = completionListener;
         this.control = control;
         this.timeSource = timeSource;
         this.counters = counters;
@@ -101,5 +108,6 @@ public final class BarrierScheduler {
         newestCompleted.accumulateAndGet(
                 new Barrier(start.number(), start.timeNanos() + SEND_WINDOW_NANOS),
                 (current, completed) -> completed.number() > current.number() ? completed : current);
+        completionListener.run();
     }
 }

@@ -8,6 +8,8 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.ShadowTable;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -22,6 +24,7 @@ public final class GatewayCore {
     private final DeviceRegistry registry;
     private final GatewayCounters counters = new GatewayCounters();
     private final PeerLiveness peerLiveness = new PeerLiveness();
+    private final List<Consumer<WakeReason>> wakeListeners = new CopyOnWriteArrayList<>();
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final BacklogCreditAllocator credits;
@@ -33,7 +36,11 @@ public final class GatewayCore {
         registry = dependencies.control().getState().getRegistry();
         clock = new GatewayClock(dependencies.timeSource(), dependencies.control());
         barriers = new BarrierScheduler(
-                dependencies.control(), dependencies.timeSource(), settings.barrierIntervalMs(), counters);
+                dependencies.control(),
+                dependencies.timeSource(),
+                settings.barrierIntervalMs(),
+                counters,
+                () -> wakeShards(WakeReason.BARRIER_COMPLETED));
         credits = new BacklogCreditAllocator(dependencies.readingSink());
         shards = WorkerGroup.createGroup(
                 new ShardLayout(settings.computeShardCount(processorCount), dependencies.observations()::isExpected),
@@ -56,9 +63,15 @@ public final class GatewayCore {
             @Override
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 shards.forEach(shard -> shard.reportShadowChange(deviceIndexes));
+                core.wakeShards(WakeReason.COMMANDS_CHANGED);
             }
         });
         return core;
+    }
+
+    /** {@code listener} runs on threads of the control log, and must not block. */
+    public void addWakeListener(Consumer<WakeReason> listener) {
+        wakeListeners.add(listener);
     }
 
     public WorkerGroup<GatewayShard> getShards() {
@@ -119,5 +132,9 @@ public final class GatewayCore {
 
     private UploadBatcher createUploadBatcher(GatewayDependencies dependencies, ReadingSink.Priority priority) {
         return new UploadBatcher(clock, barriers, counters, registry, credits, dependencies.readingSink(), priority);
+    }
+
+    private void wakeShards(WakeReason reason) {
+        wakeListeners.forEach(listener -> listener.accept(reason));
     }
 }

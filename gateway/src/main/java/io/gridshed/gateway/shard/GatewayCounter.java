@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** What a gateway counts. docs/gateway.md describes each metric. */
 public enum GatewayCounter {
+    DATAGRAMS_RECEIVED,
+    DATAGRAMS_SENT,
     HANDSHAKES,
     SESSIONS_REPLACED,
     SYNCS,

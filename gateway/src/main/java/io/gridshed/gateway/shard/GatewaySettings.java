@@ -9,8 +9,8 @@ import static io.gridshed.protocol.message.Limits.checkRange;
  * @param shardCount the number of shards, each with a thread and a UDP socket; 0 selects two thirds of the
  *     processors, from 1 to 8
  * @param backlogThreadCount the number of threads on the backlog port
- * @param pollIntervalMs how long an idle thread sleeps between polls of its socket; 0 wakes it for every datagram,
- *     which saves half an interval of latency and costs CPU (journal/gateway-profiling.md)
+ * @param pollIntervalMs the longest sleep of an idle thread between polls of its socket, at least 1 ms; a shorter one
+ *     answers syncs sooner and costs CPU (journal/datagram-path.md)
  * @param barrierIntervalMs the least time between the starts of two read barriers for pushes; for sync replies
  *     alone, it is three times as long
  * @param standbyPushDelayMs how long a standby waits for the primary's digest in {@link PushMode#DELAYED_STANDBY}
@@ -36,7 +36,7 @@ public record GatewaySettings(
     public static final String SECTION = "gateway";
 
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(0, 1, 10, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 10_000_000);
+            new GatewaySettings(0, 1, 40, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 10_000_000);
 
     private static final int MAX_AUTOMATIC_SHARD_COUNT = 8;
 

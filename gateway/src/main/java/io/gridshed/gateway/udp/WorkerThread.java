@@ -1,28 +1,24 @@
 package io.gridshed.gateway.udp;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.gateway.coap.DatagramInput;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.gateway.shard.WakeReason;
 import io.gridshed.gateway.shard.Worker;
+import io.gridshed.gateway.socket.BatchSocket;
+import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.protocol.coap.Coap;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.ThreadPriorities;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Drives one worker and its socket. It runs without pause while there is work, and otherwise sleeps for the poll
- * interval whatever arrives, because a wake-up per datagram costs more than the datagram.
+ * Drives one worker and its socket. It runs without pause while there is work, and otherwise sleeps by its {@link
+ * PollSchedule} whatever arrives, because a wake-up per datagram costs more than the datagram.
  */
 final class WorkerThread implements AutoCloseable {
-    /** With a poll interval of 0, the longest wait for timers and for tasks from other threads. */
-    private static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A thread reads more than it processes per pass, so that a burst waits in the queues and not in the socket. */
+    private static final int MAX_READS_PER_PASS = 4;
 
     /**
      * A burst keeps every worker busy. The threads of read barriers and of the compiler must still run at once, or the
@@ -31,88 +27,100 @@ final class WorkerThread implements AutoCloseable {
     private static final int NICE_INCREMENT = 11;
 
     private final Worker worker;
-    private final UdpSocket socket;
-    private final List<InetSocketAddress> addresses;
-    private final long pollIntervalNanos;
+    private final BatchSocket socket;
+    private final DatagramInput input;
+    private final PollSchedule schedule;
+    private final GatewayCounters counters;
     private final Thread thread;
-    private final ManualIoEventLoop eventLoop;
-    private final CompletableFuture<Optional<IOException>> bindFailure = new CompletableFuture<>();
+    private volatile boolean hasCommandChange;
     private volatile boolean isClosed;
+    private long receivedCount;
+    private long countedSentCount;
+    private long countedDroppedCount;
 
     WorkerThread(
             String name,
             Worker worker,
-            UdpSocket socket,
+            BatchSocket socket,
             DatagramInput input,
-            List<InetSocketAddress> addresses,
-            SocketProvider provider,
-            int pollIntervalMillis) {
+            PollSchedule schedule,
+            GatewayCounters counters) {
         this.worker = worker;
         this.socket = socket;
-        this.addresses = addresses;
-        pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(pollIntervalMillis);
-        thread = new FastThreadLocalThread(() -> serveSocket(input), name);
-        thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((_, cause) -> FatalErrors.haltProcess(cause));
-        eventLoop = new ManualIoEventLoop(thread, provider.createIoHandlerFactory());
+        this.schedule = schedule;
+        this.counters = counters;
+        this.input = (array, length, sender) -> {
+            if (length > Coap.MAX_DATAGRAM_LENGTH) {
+                counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
+            } else {
+                input.receiveDatagram(array, length, sender);
+            }
+        };
+        thread = Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .uncaughtExceptionHandler((_, cause) -> FatalErrors.haltProcess(cause))
+                .unstarted(this::serveSocket);
     }
 
-    /** Starts the thread, and returns once its socket is bound. */
-    void startThread() throws IOException {
+    void startThread() {
         thread.start();
-        Optional<IOException> failure = bindFailure.join();
-        if (failure.isPresent()) {
-            throw failure.get();
-        }
     }
 
+    /** Ends the thread's sleep. Any thread may call this. */
+    void wakeThread(WakeReason reason) {
+        if (reason == WakeReason.COMMANDS_CHANGED) {
+            hasCommandChange = true;
+        }
+        LockSupport.unpark(thread);
+    }
+
+    /** Stops the thread. The socket stays open. */
     @Override
     public void close() {
         isClosed = true;
+        LockSupport.unpark(thread);
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private Optional<IOException> bindChannels(DatagramInput input) {
-        for (int localIndex = 0; localIndex < addresses.size(); localIndex++) {
-            InetSocketAddress address = addresses.get(localIndex);
-            ChannelFuture binding = socket.bindChannel(localIndex, eventLoop, address, input);
-            while (!binding.isDone()) {
-                eventLoop.runNow();
-            }
-            if (!binding.isSuccess()) {
-                return Optional.of(new IOException(
-                        "Cannot bind UDP address=" + address + ": " + binding.cause(), binding.cause()));
-            }
-        }
-        return Optional.empty();
-    }
-
-    private void serveSocket(DatagramInput input) {
-        Optional<IOException> failure = bindChannels(input);
+    private void serveSocket() {
         ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
-        bindFailure.complete(failure);
-        while (failure.isEmpty() && !isClosed) {
+        while (!isClosed) {
             runPass();
-        }
-        var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        while (!eventLoop.isTerminated()) {
-            eventLoop.runNow();
         }
     }
 
     private void runPass() {
-        long previousCount = socket.getReceivedCount();
-        eventLoop.runNow();
-        boolean isSocketDrained = socket.getReceivedCount() - previousCount < SocketProvider.MAX_DATAGRAMS_PER_PASS;
+        boolean isSocketDrained = readSocket();
         boolean hasWork = worker.runOnce();
+        flushSocket();
+        if (hasCommandChange) {
+            hasCommandChange = false;
+            schedule.recordCommandChange(System.nanoTime());
+        }
+        if (isSocketDrained && !hasWork) {
+            LockSupport.parkNanos(schedule.computeSleepNanos(System.nanoTime(), receivedCount + countedSentCount));
+        }
+    }
+
+    /** Returns whether the socket is empty. */
+    private boolean readSocket() {
+        for (int readCount = 0; readCount < MAX_READS_PER_PASS; readCount++) {
+            int count = socket.receiveDatagrams(input);
+            receivedCount += count;
+            counters.addCount(GatewayCounter.DATAGRAMS_RECEIVED, count);
+            if (count < BatchSocket.BATCH_SIZE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void flushSocket() {
         socket.flushDatagrams();
-        if (hasWork || !isSocketDrained) {
-            return;
-        }
-        if (pollIntervalNanos == 0) {
-            eventLoop.run(MAX_BLOCKING_NANOS);
-        } else {
-            LockSupport.parkNanos(pollIntervalNanos);
-        }
+        counters.addCount(GatewayCounter.DATAGRAMS_SENT, socket.getSentCount() - countedSentCount);
+        counters.addCount(GatewayCounter.WRITES_DROPPED, socket.getDroppedCount() - countedDroppedCount);
+        countedSentCount = socket.getSentCount();
+        countedDroppedCount = socket.getDroppedCount();
     }
 }

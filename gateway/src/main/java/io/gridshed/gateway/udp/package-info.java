@@ -1,4 +1,4 @@
-/** Runs the gateway core and its CoAP binding on Netty UDP sockets. */
+/** Runs the gateway core and its CoAP binding on UDP sockets and threads. */
 @NullMarked
 package io.gridshed.gateway.udp;
 

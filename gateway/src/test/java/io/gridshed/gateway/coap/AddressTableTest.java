@@ -2,31 +2,38 @@ package io.gridshed.gateway.coap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.gateway.socket.PeerAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
 class AddressTableTest {
+    private static final PeerAddress IPV6 = createAddress("2001:db8::ff:1", 65_535, PeerAddress.MAX_LOCAL_INDEX);
+    private static final PeerAddress IPV4 = createAddress("203.0.113.200", 129, 3);
+
+    private final AddressTable table = new AddressTable();
+
     @Test
-    void keepsTheLocalIndexForPushes() {
-        var table = new AddressTable();
+    void keepsAddressesOfBothFamiliesWithTheirLocalIndexWhileGrowing() {
+        table.setAddress(0, IPV6);
+        table.setAddress(0, IPV4);
+        table.setAddress(1, IPV6);
+        table.setAddress(100_000, IPV6);
 
-        table.setAddress(0, new RoutedAddress(InetAddress.getLoopbackAddress(), 5683, 3));
-
-        assertThat(RoutedAddress.getLocalIndex(table.getAddress(0))).isEqualTo(3);
+        assertSlotHolds(0, IPV4);
+        assertSlotHolds(1, IPV6);
+        assertSlotHolds(100_000, IPV6);
     }
 
-    @Test
-    void keepsAddressesOfBothFamiliesWhileGrowing() {
-        var table = new AddressTable();
-        var ipv6 = new InetSocketAddress(InetAddress.ofLiteral("2001:db8::ff:1"), 65_535);
-        var ipv4 = new InetSocketAddress(InetAddress.ofLiteral("203.0.113.200"), 129);
+    private void assertSlotHolds(int slot, PeerAddress expected) {
+        var address = new PeerAddress();
+        table.readAddress(slot, address);
+        assertThat(address).usingRecursiveComparison().isEqualTo(expected);
+    }
 
-        table.setAddress(0, ipv6);
-        table.setAddress(0, ipv4);
-        table.setAddress(100_000, ipv6);
-
-        assertThat(table.getAddress(0)).isEqualTo(ipv4);
-        assertThat(table.getAddress(100_000)).isEqualTo(ipv6);
+    private static PeerAddress createAddress(String host, int port, int localIndex) {
+        PeerAddress address = PeerAddress.fromSocketAddress(new InetSocketAddress(InetAddress.ofLiteral(host), port));
+        address.setAddress(address.getHostHigh(), address.getHostLow(), port, localIndex);
+        return address;
     }
 }

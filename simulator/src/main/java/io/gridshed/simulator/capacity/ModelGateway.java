@@ -5,8 +5,6 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.coap.CoapBinding;
-import io.gridshed.gateway.coap.DatagramInput;
-import io.gridshed.gateway.coap.DatagramOutput;
 import io.gridshed.gateway.digest.Digests;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -15,6 +13,9 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.Worker;
+import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.gateway.socket.DatagramOutput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,7 +29,8 @@ final class ModelGateway implements ControlReplica {
     private static final String REGION = "north";
 
     /** It is only stored: a datagram's connection ID selects its home. */
-    private static final InetSocketAddress DEVICE_ADDRESS = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+    private static final PeerAddress DEVICE_ADDRESS =
+            PeerAddress.fromSocketAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
 
     private static final List<GatewayCounter> HANDLED_COUNTERS = List.of(
             GatewayCounter.HANDSHAKES,
@@ -71,8 +73,8 @@ final class ModelGateway implements ControlReplica {
                 cell.random,
                 _ -> createOutput(deviceThread),
                 _ -> createOutput(backlogThread));
-        startThread(deviceThread, core.getShards().getFirst(), binding.createDeviceInput(), 10);
-        startThread(backlogThread, core.getBacklogWorkers().getFirst(), binding.createBacklogInput(), 50);
+        startThread(deviceThread, core.getShards().workers().getFirst(), binding.createDeviceInput(), 10);
+        startThread(backlogThread, core.getBacklogWorkers().workers().getFirst(), binding.createBacklogInput(), 50);
     }
 
     static byte[] createDeviceSecret() {
@@ -142,7 +144,7 @@ final class ModelGateway implements ControlReplica {
 
             @Override
             public void receiveDatagram(byte[] datagram) {
-                input.receiveDatagram(datagram, DEVICE_ADDRESS);
+                input.receiveDatagram(datagram, datagram.length, DEVICE_ADDRESS);
             }
 
             @Override

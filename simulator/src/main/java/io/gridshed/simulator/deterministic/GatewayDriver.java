@@ -3,12 +3,13 @@ package io.gridshed.simulator.deterministic;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.gateway.coap.CoapBinding;
-import io.gridshed.gateway.coap.DatagramInput;
-import io.gridshed.gateway.coap.DatagramOutput;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.Worker;
+import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.gateway.socket.DatagramOutput;
+import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -39,7 +40,7 @@ final class GatewayDriver {
         Host host = process.getHost();
         DatagramOutput output = (array, length, destination, writeDeadlineNanos) -> {
             if (host.getMonotonicNanos() - writeDeadlineNanos <= 0) {
-                homeNetwork.sendToHome(host, array, length, destination);
+                homeNetwork.sendToHome(host, array, length, destination.toSocketAddress());
             }
         };
         var binding =
@@ -59,7 +60,8 @@ final class GatewayDriver {
     }
 
     void receiveDatagram(MessageKind kind, byte[] datagram, InetSocketAddress sender) {
-        (kind == MessageKind.BACKLOG_UPLOAD ? backlogInput : deviceInput).receiveDatagram(datagram, sender);
+        (kind == MessageKind.BACKLOG_UPLOAD ? backlogInput : deviceInput)
+                .receiveDatagram(datagram, datagram.length, PeerAddress.fromSocketAddress(sender));
         runWorkers();
     }
 
