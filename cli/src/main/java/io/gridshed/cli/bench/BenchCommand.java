@@ -3,7 +3,6 @@ package io.gridshed.cli.bench;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
-import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.report.Report;
 import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
@@ -79,22 +78,16 @@ public final class BenchCommand implements Callable<Integer> {
         Scenario scenario = resolved.scenario();
         ClusterDirectory clusterDirectory = ScenarioRunner.prepareOutput(resolved, runDirectory);
         SimulatorWarmUp.warmUpSimulator(resolved, Shard.WHOLE_FLEET, runDirectory, progress);
-        CpuSeries serverCpu;
         long heapBytes;
         try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);
                 var meter = new ServerMeter(clusterDirectory)) {
             new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress)
                     .recordHistory(runDirectory, () -> null);
-            serverCpu = meter.getCpuSeries();
             heapBytes = meter.measureRegionHeapBytes();
         }
         Report report = RunResult.evaluateHistory(runDirectory, progress).report();
         int nodesPerRegion =
                 scenario.cluster().nodesPerRegion() + scenario.cluster().nonVotersPerRegion();
-        return new BenchmarkResult(
-                report,
-                new HistoryReader(runDirectory).readRun().startMicros() / 1e6,
-                serverCpu,
-                (double) heapBytes / scenario.deviceCount() / nodesPerRegion);
+        return new BenchmarkResult(report, (double) heapBytes / scenario.deviceCount() / nodesPerRegion);
     }
 }

@@ -4,12 +4,10 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.cluster.NodeProcesses;
+import io.gridshed.simulator.runner.MetricsPage;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,29 +33,20 @@ record NodeUsage(
         var processes = new NodeProcesses(directory, config.nodes().size());
         Map<String, NodeUsage> usageByNodeId = new LinkedHashMap<>();
         for (NodeConfig node : config.nodes()) {
-            try (var client = OperatorClient.connectToSite(directory, List.of(node), Duration.ofSeconds(5));
-                    InputStream body = client.openResponse(ApiRequest.createRequest("GET", "/metrics"))) {
-                String metrics = new String(body.readAllBytes(), StandardCharsets.UTF_8);
+            try (var client = OperatorClient.connectToSite(directory, List.of(node), Duration.ofSeconds(5))) {
+                MetricsPage metrics = MetricsPage.fetchPage(client);
                 Path logFile = processes.getLogFile(node.id());
                 usageByNodeId.put(
                         node.id(),
                         new NodeUsage(
-                                sumSeries(metrics, "process_start_time_seconds"),
-                                sumSeries(metrics, "jvm_memory_used_bytes{area=\"heap\""),
-                                sumSeries(metrics, "process_files_open_files"),
+                                metrics.getSum("process_start_time_seconds"),
+                                metrics.getSum("jvm_memory_used_bytes{area=\"heap\""),
+                                metrics.getSum("process_files_open_files"),
                                 Files.exists(logFile) ? Files.size(logFile) : null));
             } catch (ProblemException _) {
                 // The report lists a node without figures as a failure.
             }
         }
         return usageByNodeId;
-    }
-
-    private static double sumSeries(String metrics, String prefix) {
-        return metrics.lines()
-                .filter(line -> line.startsWith(prefix))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-                .reduce(Double::sum)
-                .orElseThrow(() -> new IllegalStateException("No metric starts with prefix=" + prefix));
     }
 }

@@ -2,7 +2,6 @@ package io.gridshed.cli.bench;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -10,11 +9,6 @@ import java.util.stream.LongStream;
 /** Measures the memory of another process. All but {@link #measureLiveHeapBytes} need Linux. */
 public final class ProcessMemory {
     private ProcessMemory() {}
-
-    public static long measureResidentBytes(ProcessHandle process) throws IOException {
-        String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
-        return 1024 * findLastNumber(status, "VmRSS:\\s+(\\d+) kB");
-    }
 
     /** Runs a full collection in {@code jvm}. */
     public static long measureLiveHeapBytes(ProcessHandle jvm) throws IOException {

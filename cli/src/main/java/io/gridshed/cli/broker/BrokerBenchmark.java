@@ -1,6 +1,5 @@
 package io.gridshed.cli.broker;
 
-import io.gridshed.cli.bench.ProcessMemory;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
@@ -8,6 +7,7 @@ import io.gridshed.client.config.NodePort;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.Polling;
 import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.ResidentMemory;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.netty.handler.codec.mqtt.MqttQoS;
@@ -62,8 +62,7 @@ record BrokerBenchmark(Broker broker, int deviceCount) implements ServerBenchmar
         load.connectBackends();
         long emptyBytes = broker.measureAllocatedBytes(process);
         load.connectDevices();
-        values.put(
-                Measure.RESIDENT_BYTES_PER_DEVICE, (double) ProcessMemory.measureResidentBytes(process) / deviceCount);
+        values.put(Measure.RESIDENT_BYTES_PER_DEVICE, (double) ResidentMemory.measureBytes(process) / deviceCount);
         values.put(
                 Measure.ADDED_BYTES_PER_DEVICE,
                 (double) (broker.measureAllocatedBytes(process) - emptyBytes) / deviceCount);

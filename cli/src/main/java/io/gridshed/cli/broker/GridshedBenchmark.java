@@ -3,6 +3,7 @@ package io.gridshed.cli.broker;
 import io.gridshed.cli.bench.ProcessMemory;
 import io.gridshed.cli.bench.ServerMeter;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.server.node.ResidentMemory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistoryTables;
@@ -77,7 +78,7 @@ record GridshedBenchmark(Workload workload, Consumer<String> progressListener) i
         long allocatedBytes = 0;
         try {
             for (String nodeId : directory.readConfig().getNodeIds()) {
-                residentBytes += ProcessMemory.measureResidentBytes(meter.getProcess(nodeId));
+                residentBytes += ResidentMemory.measureBytes(meter.getProcess(nodeId));
                 allocatedBytes += ProcessMemory.measureAllocatedBytes(meter.getProcess(nodeId));
             }
         } catch (IOException e) {

@@ -1,6 +1,6 @@
 package io.gridshed.cli.broker;
 
-import io.gridshed.cli.bench.ProcessMemory;
+import io.gridshed.server.node.ResidentMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +35,6 @@ record Mosquitto(Path programFile) implements Broker {
     /** Without a garbage-collected heap, the resident set is close to the allocated memory. */
     @Override
     public long measureAllocatedBytes(ProcessHandle process) throws IOException {
-        return ProcessMemory.measureResidentBytes(process);
+        return ResidentMemory.measureBytes(process);
     }
 }

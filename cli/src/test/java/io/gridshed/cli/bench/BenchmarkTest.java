@@ -2,7 +2,6 @@ package io.gridshed.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.nio.file.Path;
@@ -29,18 +28,5 @@ class BenchmarkTest {
     void unknownNameIsRefusedWithItsFile() {
         assertThatThrownBy(() -> Benchmark.fromName("missing").readScenario(SCENARIO_DIRECTORY, null, Map.of()))
                 .hasMessageContaining("missing.yaml");
-    }
-
-    @Test
-    void addedCpuTimeIsNetOfRateBeforeStep() {
-        var series = new CpuSeries();
-        series.addSample(0, 0);
-        series.addSample(20, 40);
-        series.addSample(22, 54);
-        series.addSample(40, 90);
-
-        assertThat(series.getCoreCountBefore(20)).isCloseTo(2, within(1e-9));
-        assertThat(series.getAddedCpuSeconds(20)).isCloseTo(10, within(1e-9));
-        assertThat(series.getAddedCpuSeconds(39)).isNaN();
     }
 }

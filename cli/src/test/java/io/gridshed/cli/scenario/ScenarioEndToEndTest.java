@@ -43,6 +43,9 @@ class ScenarioEndToEndTest {
         assertThat(report.at("/steps/0/selected_count").asInt())
                 .as("%s", output)
                 .isBetween(500, 700);
+        assertThat(report.at("/steps/0/link_classes/home/selected_count"))
+                .isEqualTo(report.at("/steps/0/selected_count"));
+        assertThat(report.at("/nodes/north-4/peak_resident_bytes").asLong()).isGreaterThan(10_000_000);
         assertThat(report.at("/steps/1/not_released_count").asInt(-1)).isZero();
         assertThat(report.at("/events/0/commanded_without_result_row_count").asInt(-1))
                 .isZero();

@@ -38,6 +38,10 @@ public final class NodeMetrics {
         Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", () -> expirySeconds)
                 .description("When the certificate that this process loaded expires")
                 .register(metrics);
+        if (ResidentMemory.isSupported()) {
+            Gauge.builder("process.resident.memory.bytes", () -> ResidentMemory.measureBytes(ProcessHandle.current()))
+                    .register(metrics);
+        }
         new DiskSpaceMetrics(context.dataDirectory().toFile()).bindTo(metrics);
         new JvmMemoryMetrics().bindTo(metrics);
         new ProcessorMetrics().bindTo(metrics);

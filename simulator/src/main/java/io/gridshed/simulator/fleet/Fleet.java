@@ -3,6 +3,7 @@ package io.gridshed.simulator.fleet;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.FleetUsageRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,14 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Fleet extends Closeable {
     /**
-     * Blocks until every running device is connected and has uploaded its history, or until no device has made progress
-     * for {@code stallTimeout}. Calls {@code listener} about once a second.
+     * Blocks until every running device is connected and has uploaded its history, until only slow devices remain,
+     * or until no device has made progress for {@code stallTimeout}. Calls {@code listener} about once a second.
      *
      * @return the last progress, which tells whether the fleet is ready
      */
     FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener) throws InterruptedException;
 
     FleetProgress getProgress();
+
+    /** Returns the cumulative CPU time of this process and traffic of its devices. */
+    FleetUsageRecord measureUsage();
 
     /** Starts random link outages, and the measurement of CPU time and scheduling lag. Call it at time 0. */
     void startTimeline();

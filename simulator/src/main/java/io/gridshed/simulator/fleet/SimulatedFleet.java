@@ -1,10 +1,12 @@
 package io.gridshed.simulator.fleet;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.io.Closer;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.node.Futures;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
+import io.gridshed.simulator.fleet.link.LinkTraffic;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
 import io.gridshed.simulator.fleet.population.Population;
@@ -16,10 +18,12 @@ import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
+import io.gridshed.simulator.history.FleetUsageRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.SimulatorRecord;
+import io.gridshed.simulator.history.StartupRecord;
 import io.gridshed.simulator.random.RandomStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -29,6 +33,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,6 +47,8 @@ public final class SimulatedFleet implements Fleet {
     private static final int MIN_DEVICES_PER_THREAD = 25_000;
     private static final int MAX_BLOCK_DEVICE_COUNT = 256;
     private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofMillis(50);
+    /** The time over which the progress of a ready fleet is compared, to tell slow devices from a queue. */
+    private static final Duration TAIL_WINDOW = Duration.ofSeconds(4);
 
     private final FleetOptions options;
     private final List<DeviceGroup> groups;
@@ -100,10 +107,15 @@ public final class SimulatedFleet implements Fleet {
         FleetProgress progress = getProgress();
         long changeNanos = System.nanoTime();
         long reportNanos = changeNanos;
-        while (!progress.isReady() && System.nanoTime() - changeNanos < stallTimeout.toNanos()) {
+        Queue<FleetProgress> window = EvictingQueue.create((int) TAIL_WINDOW.dividedBy(PROGRESS_POLL_INTERVAL));
+        window.add(new FleetProgress(progress.runningCount(), 0, 0));
+        while (!progress.isComplete()
+                && !progress.hasOnlySlowDevicesLeft(window.element())
+                && System.nanoTime() - changeNanos < stallTimeout.toNanos()) {
             Thread.sleep(PROGRESS_POLL_INTERVAL);
             FleetProgress previous = progress;
             progress = getProgress();
+            window.add(progress);
             long nowNanos = System.nanoTime();
             changeNanos = progress.equals(previous) ? changeNanos : nowNanos;
             if (Duration.ofNanos(nowNanos - reportNanos).toSeconds() >= 1) {
@@ -117,7 +129,7 @@ public final class SimulatedFleet implements Fleet {
     @Override
     public void startTimeline() {
         appliances.startTimeline(ReferenceClock.getMicros() / 1000);
-        runOnGroups(DeviceGroup::startOutages);
+        runOnGroups(DeviceGroup::startTimeline);
         queryGroups(group -> group.getLoop().takeLagMicros());
         startLoad = SimulatorLoad.measureNow(queryGroups(DeviceGroup::getDatagramCounts).stream()
                 .reduce(DatagramCounts.ZERO, DatagramCounts::addCounts));
@@ -180,6 +192,10 @@ public final class SimulatedFleet implements Fleet {
             closer.register(mqttConnector);
             Futures.awaitResult(CompletableFuture.allOf(terminations.toArray(CompletableFuture<?>[]::new)));
             options.history().appendRecord(HistoryFile.SIMULATOR, createSimulatorRecord());
+            groups.stream()
+                    .map(DeviceGroup::getStartup)
+                    .reduce(StartupRecord::addShard)
+                    .ifPresent(startup -> options.history().appendRecord(HistoryFile.STARTUP, startup));
         }
     }
 
@@ -212,6 +228,19 @@ public final class SimulatedFleet implements Fleet {
     public FleetProgress getProgress() {
         return queryGroups(DeviceGroup::getProgress).stream()
                 .reduce(new FleetProgress(0, 0, 0), FleetProgress::addProgress);
+    }
+
+    @Override
+    public FleetUsageRecord measureUsage() {
+        LinkTraffic traffic =
+                queryGroups(DeviceGroup::getLinkTraffic).stream().reduce(LinkTraffic.ZERO, LinkTraffic::addTraffic);
+        return new FleetUsageRecord(
+                ReferenceClock.getMicros(),
+                options.shard().index(),
+                SimulatorLoad.measureCpuTime().toMillis() / 1e3,
+                traffic.deviceCount(),
+                traffic.datagramCount(),
+                traffic.datagramBytes());
     }
 
     private BitSet findCurtailedDevices(String eventId) {

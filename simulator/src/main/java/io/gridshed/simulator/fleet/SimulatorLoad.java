@@ -7,9 +7,10 @@ import java.time.Duration;
 /** This process's cumulative counters at one time. */
 record SimulatorLoad(long timeMicros, Duration cpuTime, DatagramCounts datagrams) {
     static SimulatorLoad measureNow(DatagramCounts datagrams) {
-        return new SimulatorLoad(
-                ReferenceClock.getMicros(),
-                ProcessHandle.current().info().totalCpuDuration().orElseThrow(),
-                datagrams);
+        return new SimulatorLoad(ReferenceClock.getMicros(), measureCpuTime(), datagrams);
+    }
+
+    static Duration measureCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }

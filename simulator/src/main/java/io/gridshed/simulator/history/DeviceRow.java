@@ -1,5 +1,20 @@
 package io.gridshed.simulator.history;
 
-/** One row of {@code devices.csv}: a device at the start of the run. */
+/**
+ * One row of {@code devices.csv}: a device at the start of the run.
+ *
+ * @param linkClass the {@code class} of its home's link; empty if unknown
+ */
 public record DeviceRow(
-        String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {}
+        String deviceId,
+        String region,
+        String feeder,
+        String deviceType,
+        boolean isExempt,
+        boolean isOptedOut,
+        String linkClass) {
+    public DeviceRow(
+            String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {
+        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "");
+    }
+}

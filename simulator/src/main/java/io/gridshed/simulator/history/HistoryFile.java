@@ -22,6 +22,11 @@ public record HistoryFile<T>(String baseName, Class<T> recordType, boolean isCom
     public static final HistoryFile<TruthRecord> TRUTH = new HistoryFile<>("truth", TruthRecord.class, false);
     public static final HistoryFile<SimulatorRecord> SIMULATOR =
             new HistoryFile<>("simulator", SimulatorRecord.class, false);
+    public static final HistoryFile<StartupRecord> STARTUP = new HistoryFile<>("startup", StartupRecord.class, false);
+    public static final HistoryFile<NodeUsageRecord> NODE_USAGE =
+            new HistoryFile<>("node-usage", NodeUsageRecord.class, false);
+    public static final HistoryFile<FleetUsageRecord> FLEET_USAGE =
+            new HistoryFile<>("fleet-usage", FleetUsageRecord.class, false);
 
     String getExtension() {
         return isCompressed ? ".jsonl.gz" : ".jsonl";

@@ -14,7 +14,9 @@ public final class HistoryTables {
     public static final HistoryTable<DeviceLogRow> DEVICE_LOG = new DeviceLogTable();
 
     public static final HistoryTable<AcknowledgedReadingsRow> ACKNOWLEDGED_READINGS = new AcknowledgedReadingsTable();
-    public static final HistoryTable<ReconnectRow> RECONNECTS = new ReconnectTable();
+    public static final HistoryTable<ReconnectRow> RECONNECTS = new ReconnectTable("reconnects");
+    /** The ends of random outages, with a {@code step_us} of 0. */
+    public static final HistoryTable<ReconnectRow> OUTAGE_RETURNS = new ReconnectTable("outage-returns");
 
     private HistoryTables() {}
 
@@ -33,7 +35,7 @@ public final class HistoryTables {
 
     private static final class DeviceTable extends HistoryTable<DeviceRow> {
         DeviceTable() {
-            super("devices", ".csv", "device_id,region,feeder,device_type,is_exempt,is_opted_out");
+            super("devices", ".csv", "device_id,region,feeder,device_type,is_exempt,is_opted_out", "link_class");
         }
 
         @Override
@@ -43,7 +45,8 @@ public final class HistoryTables {
                     .addText(row.feeder())
                     .addText(row.deviceType())
                     .addText(Boolean.toString(row.isExempt()))
-                    .addText(Boolean.toString(row.isOptedOut()));
+                    .addText(Boolean.toString(row.isOptedOut()))
+                    .addText(row.linkClass());
         }
 
         @Override
@@ -54,7 +57,8 @@ public final class HistoryTables {
                     cells.get(2).getOptionalText(),
                     cells.get(3).getText(),
                     parseBoolean(cells.get(4)),
-                    parseBoolean(cells.get(5)));
+                    parseBoolean(cells.get(5)),
+                    cells.get(6).getOptionalText());
         }
 
         private static boolean parseBoolean(CsvReader.Column cell) {
@@ -97,9 +101,9 @@ public final class HistoryTables {
     }
 
     private static final class ReconnectTable extends HistoryTable<ReconnectRow> {
-        ReconnectTable() {
+        ReconnectTable(String baseName) {
             super(
-                    "reconnects",
+                    baseName,
                     ".csv.gz",
                     "device_id,step_us,link_up_us,current_state_us,backlog_reading_count,drained_us");
         }

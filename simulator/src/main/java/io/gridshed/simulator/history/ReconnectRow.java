@@ -1,9 +1,9 @@
 package io.gridshed.simulator.history;
 
 /**
- * One row of a {@code reconnects-*.csv.gz} file: a device whose link a timeline step restored.
+ * A device whose link returned.
  *
- * @param stepMicros when that step ran, which identifies it
+ * @param stepMicros when the timeline step that restored the link ran; 0 after a random outage
  * @param currentStateMicros when the device completed its first sync; 0 if it never did
  * @param backlogReadingCount the readings in its buffer at {@code linkUpMicros}
  * @param drainedMicros when the last of those readings was acknowledged; 0 if some never were

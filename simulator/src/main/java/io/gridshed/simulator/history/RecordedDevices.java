@@ -1,24 +1,35 @@
 package io.gridshed.simulator.history;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Gives the devices of {@code devices.csv} dense indexes, in file order. Thread-safe. */
 public final class RecordedDevices {
     private final DeviceIdTable deviceIds = new DeviceIdTable();
+    private final List<String> linkClasses = new ArrayList<>();
 
     public RecordedDevices(HistoryReader history) {
+        Interner<String> interner = Interners.newStrongInterner();
         history.forEachRow(HistoryTables.DEVICES, row -> {
             int expectedIndex = deviceIds.getCount();
             if (!DeviceIdTable.isValidId(row.deviceId()) || deviceIds.addId(row.deviceId()) != expectedIndex) {
                 throw new InvalidInputException(
                         "devices.csv: device_id=" + row.deviceId() + " is repeated or too long");
             }
+            linkClasses.add(interner.intern(row.linkClass()));
         });
     }
 
     public int getCount() {
         return deviceIds.getCount();
+    }
+
+    public String getLinkClass(int index) {
+        return linkClasses.get(index);
     }
 
     /** Returns the index of {@code deviceId}, or throws if {@code devices.csv} lacks it. */

@@ -25,12 +25,22 @@ final class LinkOutages {
 
     /** Returns whether the link was up from {@code startMicros} until just before {@code endMicros}. */
     boolean isUpThroughout(int device, long startMicros, long endMicros) {
+        return findNextDownMicros(device, startMicros) >= endMicros;
+    }
+
+    /** Returns the first time from {@code startMicros} on at which the link was down, or {@link Long#MAX_VALUE}. */
+    long findNextDownMicros(int device, long startMicros) {
+        return Math.max(startMicros, findOutageStartMicros(device, startMicros));
+    }
+
+    /** Returns the start of the first outage that had not ended by {@code timeMicros}, or {@link Long#MAX_VALUE}. */
+    long findOutageStartMicros(int device, long timeMicros) {
         long[] known = transitions[device];
         for (int index = 0; known != null && index < known.length; index += 2) {
-            if (known[index] < endMicros && (index + 1 == known.length || known[index + 1] > startMicros)) {
-                return false;
+            if (index + 1 == known.length || known[index + 1] > timeMicros) {
+                return known[index];
             }
         }
-        return true;
+        return Long.MAX_VALUE;
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.SimulatorRecord;
+import io.gridshed.simulator.history.StartupRecord;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code report.json}. A figure with no sample is null. An infinite time is the string "Infinity".
  *
+ * @param outageReturns the devices whose random outage ended, of which their agents are not told
+ * @param idle null if the run has no idle period
+ * @param nodes by node identifier
  * @param simulators one element per simulator process
  */
+@JsonInclude(JsonInclude.Include.ALWAYS)
 public record Report(
         String name,
         long seed,
@@ -21,7 +26,11 @@ public record Report(
         List<Step> steps,
         List<Event> events,
         Backlog backlog,
+        OutageReturns outageReturns,
+        @Nullable StartupRecord startup,
         Map<String, StatusLatency> statusLatency,
+        Cost.@Nullable Idle idle,
+        Map<String, Cost.Node> nodes,
         List<SimulatorRecord> simulators) {
 
     /**
@@ -31,6 +40,7 @@ public record Report(
      * @param selectedCount the devices of the request's first round; for a cancel, those that were still assigned
      * @param onlineCount the selected devices whose link stayed up for 60 s
      * @param notReleasedCount for a cancel, the online devices that had not applied a release at the end of the run
+     * @param fromPowerReturn null unless a node started while the request was waiting to take effect
      */
     @JsonInclude(JsonInclude.Include.ALWAYS)
     public record Step(
@@ -59,7 +69,29 @@ public record Report(
             @JsonProperty("confirmed_fraction_at_60_s") @Nullable
             Double confirmedFractionAt60Seconds,
 
-            @Nullable Integer notReleasedCount) {}
+            @Nullable Integer notReleasedCount,
+            Map<String, Reach> regions,
+            Map<String, Reach> linkClasses,
+            @Nullable PowerReturn fromPowerReturn,
+            Cost.Step cost) {}
+
+    /** The reach of a step among the devices of one region or link class. */
+    @JsonInclude(JsonInclude.Include.ALWAYS)
+    public record Reach(
+            int selectedCount,
+            int onlineCount,
+            @JsonProperty("reach_p50_s") @Nullable Double p50Seconds,
+            @JsonProperty("reach_p95_s") @Nullable Double p95Seconds,
+            @JsonProperty("reach_p99_s") @Nullable Double p99Seconds,
+
+            @JsonProperty("confirmed_fraction_at_60_s") @Nullable
+            Double confirmedFractionAt60Seconds) {}
+
+    /** The reach of a step, counted from {@code atSeconds}, when the first node started. */
+    public record PowerReturn(
+            @JsonProperty("at_s") double atSeconds,
+            @JsonProperty("worst_region_reach_p95_s") double worstRegionReachP95Seconds,
+            @JsonProperty("worst_region_reach_p99_s") double worstRegionReachP99Seconds) {}
 
     /**
      * One accepted event.
@@ -93,7 +125,7 @@ public record Report(
             @JsonProperty("reported_shed_mw") @Nullable Double reportedShedMegawatts) {}
 
     /**
-     * The devices that the timeline reconnected. The times leave out devices that lost their link again.
+     * The devices that the timeline reconnected. The first two times leave out devices that lost their link again.
      *
      * @param readingCount the buffered readings of the devices whose whole buffer was acknowledged
      * @param drainSeconds from a step's first reconnect to its last acknowledgement, for the slowest step
@@ -105,11 +137,34 @@ public record Report(
             @JsonProperty("drain_s") double drainSeconds,
             @JsonProperty("link_up_to_current_state_p95_s") double linkUpToCurrentStateP95Seconds,
             int deviceCount,
-            int interruptedDeviceCount) {}
+            int interruptedDeviceCount,
+            Recovery connect,
+            Recovery durable) {}
 
-    /** The latency of the status requests for one subject, {@code event} or {@code device}, while an event ran. */
+    public record OutageReturns(Recovery connect, Recovery durable) {}
+
+    /**
+     * The time from the return of a device's link until its first completed sync, or until its buffer was acknowledged.
+     *
+     * @param finishedCount devices that finished while their link stayed up
+     * @param p95Seconds of the finished and the unfinished devices, which count as infinite
+     * @param unfinishedCount devices that had not finished at the end of the run, although their link stayed up
+     * @param interruptedCount devices whose link went down first
+     * @param longestUnfinishedSeconds the longest time for which an unfinished or interrupted device had its link
+     */
+    @JsonInclude(JsonInclude.Include.ALWAYS)
+    public record Recovery(
+            int finishedCount,
+            @JsonProperty("p95_s") @Nullable Double p95Seconds,
+            @JsonProperty("slowest_finished_s") double slowestFinishedSeconds,
+            int unfinishedCount,
+            int interruptedCount,
+            @JsonProperty("longest_unfinished_s") double longestUnfinishedSeconds) {}
+
+    /** The latency of the status requests for one subject, failed ones included. */
     public record StatusLatency(
             int requestCount,
+            int failedCount,
             @JsonProperty("p50_s") double p50Seconds,
             @JsonProperty("p99_s") double p99Seconds) {}
 }

@@ -1,6 +1,9 @@
 package io.gridshed.simulator.report;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
+import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.HistoryFile;
@@ -10,13 +13,19 @@ import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.RecordedDevices;
 import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.SimulatorRecord;
+import io.gridshed.simulator.history.StartupRecord;
+import io.gridshed.simulator.history.StatusLatencyRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Computes a {@link Report} from a history alone, in one parallel pass over the device logs. */
 public final class ReportBuilder {
@@ -42,16 +51,54 @@ public final class ReportBuilder {
         builder.readRounds();
         history.listFiles(HistoryTables.DEVICE_LOG).parallelStream()
                 .forEach(file -> history.forEachRow(HistoryTables.DEVICE_LOG, file, builder::recordRow));
+        return builder.assembleReport(violationCount);
+    }
+
+    private Report assembleReport(long violationCount) {
+        List<SimulatorRecord> simulators = history.readRecords(HistoryFile.SIMULATOR);
+        long endMicros = simulators.stream()
+                .mapToLong(SimulatorRecord::endMicros)
+                .min()
+                .orElse(run.startMicros() + Math.round(run.durationSeconds() * 1e6));
+        var reconnects = new BacklogReporter(devices, outages, endMicros);
+        history.forEachRow(HistoryTables.RECONNECTS, reconnects::recordRow);
+        var outageReturns = new BacklogReporter(devices, outages, endMicros);
+        history.forEachRow(HistoryTables.OUTAGE_RETURNS, outageReturns::recordRow);
+        Report.Backlog afterOutages = outageReturns.buildBacklog();
+        var idlePeriods = new IdlePeriods(history, run, endMicros, requests);
+        reconnects.excludeStorms(idlePeriods);
+        NavigableSet<Long> nodeStartMicros = readNodeStarts();
+        nodeStartMicros
+                .tailSet(run.startMicros())
+                .forEach(startMicros -> idlePeriods.addActivity(startMicros, endMicros));
+        Range<Long> idlePeriod = idlePeriods.findLongestPeriod();
+        var costs = new CostReporter(history);
         return new Report(
-                builder.run.name(),
-                builder.run.seed(),
-                builder.devices.getCount(),
+                run.name(),
+                run.seed(),
+                devices.getCount(),
                 violationCount,
-                builder.buildSteps(),
-                builder.buildEvents(),
-                BacklogReporter.buildBacklog(history, builder.devices, builder.outages),
-                builder.buildStatusLatency(),
-                history.readRecords(HistoryFile.SIMULATOR));
+                buildSteps(new StepReach.RunContext(run, devices, outages, nodeStartMicros, costs)),
+                buildEvents(),
+                reconnects.buildBacklog(),
+                new Report.OutageReturns(afterOutages.connect(), afterOutages.durable()),
+                history.readRecords(HistoryFile.STARTUP).stream()
+                        .reduce(StartupRecord::addShard)
+                        .orElse(null),
+                buildStatusLatency(),
+                idlePeriod == null ? null : costs.buildIdle(idlePeriod, run.startMicros()),
+                costs.buildNodes(idlePeriod),
+                simulators);
+    }
+
+    /** A restart from outside the run has no fault record, but shows in the node's uptime. */
+    private NavigableSet<Long> readNodeStarts() {
+        NavigableSet<Long> startMicros = new TreeSet<>();
+        history.forEachRecord(HistoryFile.NODE_USAGE, sample -> startMicros.add(sample.computeStartMicros()));
+        history.readRecords(HistoryFile.SERVER_FAULTS).stream()
+                .filter(fault -> fault.action().equals(ServerStep.RESTART))
+                .forEach(fault -> startMicros.add(fault.startedMicros()));
+        return startMicros;
     }
 
     private void readRounds() {
@@ -88,26 +135,29 @@ public final class ReportBuilder {
         }
     }
 
-    private List<Report.Step> buildSteps() {
+    private List<Report.Step> buildSteps(StepReach.RunContext context) {
         return steps.parallelStream()
-                .map(step -> step.buildStep(
-                        run, outages, Objects.requireNonNull(events.get(step.getEventId())), devices.getCount()))
+                .map(step -> step.buildStep(context, Objects.requireNonNull(events.get(step.getEventId()))))
                 .toList();
     }
 
     private Map<String, Report.StatusLatency> buildStatusLatency() {
-        Map<String, Samples> latencies = new TreeMap<>();
-        history.forEachRecord(
-                HistoryFile.STATUS_LATENCY,
-                request -> latencies
-                        .computeIfAbsent(request.subject(), _ -> new Samples())
-                        .addValue((request.receivedMicros() - request.sentMicros()) / 1e6));
         return new TreeMap<>(Maps.transformValues(
-                latencies,
-                samples -> new Report.StatusLatency(
-                        samples.getCount(),
-                        Objects.requireNonNull(samples.getPercentile(50)),
-                        Objects.requireNonNull(samples.getPercentile(99)))));
+                Multimaps.index(history.readRecords(HistoryFile.STATUS_LATENCY), StatusLatencyRecord::subject)
+                        .asMap(),
+                ReportBuilder::summarizeRequests));
+    }
+
+    private static Report.StatusLatency summarizeRequests(Collection<StatusLatencyRecord> statusRequests) {
+        var samples = new Samples();
+        statusRequests.forEach(request -> samples.addValue((request.receivedMicros() - request.sentMicros()) / 1e6));
+        return new Report.StatusLatency(
+                samples.getCount(),
+                (int) statusRequests.stream()
+                        .filter(StatusLatencyRecord::hasFailed)
+                        .count(),
+                Objects.requireNonNull(samples.getPercentile(50)),
+                Objects.requireNonNull(samples.getPercentile(99)));
     }
 
     private List<Report.Event> buildEvents() {

@@ -1,24 +1,30 @@
 package io.gridshed.simulator.report;
 
+import com.google.common.collect.Maps;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.RecordedDevices;
 import io.gridshed.simulator.history.RunRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures how fast one request reached its devices. Threads may record different devices concurrently. */
 final class StepReach {
-    private static final long WINDOW_MICROS = 60_000_000;
+    private static final long WINDOW_MICROS = ReachSamples.WINDOW_SECONDS * 1_000_000L;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RequestAttempts request;
@@ -35,6 +41,18 @@ final class StepReach {
             this.round = round;
         }
     }
+
+    /**
+     * What all steps of a run are measured against.
+     *
+     * @param nodeStartMicros when server processes were started
+     */
+    record RunContext(
+            RunRecord run,
+            RecordedDevices devices,
+            LinkOutages outages,
+            NavigableSet<Long> nodeStartMicros,
+            CostReporter costs) {}
 
     /** @param eventRounds the rounds of the request's event, in sequence number order */
     StepReach(RequestAttempts request, List<Round> eventRounds) {
@@ -71,54 +89,82 @@ final class StepReach {
         }
     }
 
-    Report.Step buildStep(RunRecord run, LinkOutages outages, EventDevices event, int deviceCount) {
+    Report.Step buildStep(RunContext context, EventDevices event) {
         long sentMicros = request.getSentMicros();
-        var fleetLatencies = new Samples();
-        Map<String, Samples> regionLatencies = new TreeMap<>();
-        Map<String, Double> firstAppliedSecondsByRegion = new TreeMap<>();
-        int selectedCount = 0;
-        int confirmedCount = 0;
+        var fleetSamples = new ReachSamples();
+        Map<String, ReachSamples> regionSamples = new HashMap<>();
+        Map<String, ReachSamples> linkSamples = new HashMap<>();
+        Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
         for (Int2ObjectMap.Entry<Target> entry : targets.int2ObjectEntrySet()) {
             Target target = entry.getValue();
             if (isCancel && target.confirmedMicros < sentMicros) {
                 continue; // An opt-out, an exemption or an earlier request had released it.
             }
-            selectedCount++;
             if (target.appliedMicros != NEVER && target.appliedMicros >= sentMicros) {
                 firstAppliedSecondsByRegion.merge(
                         target.round.region(), (target.appliedMicros - sentMicros) / 1e6, Math::min);
             }
-            confirmedCount += target.confirmedMicros <= sentMicros + WINDOW_MICROS ? 1 : 0;
-            if (isOnline(entry.getIntKey(), outages)) {
-                double seconds = target.confirmedMicros == NEVER
-                        ? Double.POSITIVE_INFINITY
-                        : (target.confirmedMicros - sentMicros) / 1e6;
-                fleetLatencies.addValue(seconds);
-                regionLatencies
-                        .computeIfAbsent(target.round.region(), _ -> new Samples())
-                        .addValue(seconds);
-            }
+            boolean isOnline = isOnline(entry.getIntKey(), context.outages());
+            double seconds = target.confirmedMicros == NEVER
+                    ? Double.POSITIVE_INFINITY
+                    : (target.confirmedMicros - sentMicros) / 1e6;
+            fleetSamples.addDevice(seconds, isOnline);
+            regionSamples
+                    .computeIfAbsent(target.round.region(), _ -> new ReachSamples())
+                    .addDevice(seconds, isOnline);
+            linkSamples
+                    .computeIfAbsent(context.devices().getLinkClass(entry.getIntKey()), _ -> new ReachSamples())
+                    .addDevice(seconds, isOnline);
         }
-        String worstRegion = findWorstRegion(regionLatencies, 95);
+        linkSamples.remove("");
+        Report.Reach fleet = fleetSamples.buildReach();
+        Map<String, Report.Reach> regions =
+                new TreeMap<>(Maps.transformValues(regionSamples, ReachSamples::buildReach));
+        Double firstAppliedSeconds = findMaximum(firstAppliedSecondsByRegion, seconds -> seconds);
+        Double worstP95Seconds = findMaximum(regions, Report.Reach::p95Seconds);
+        Double worstP99Seconds = findMaximum(regions, Report.Reach::p99Seconds);
         return new Report.Step(
-                getAtSeconds(run),
+                getAtSeconds(context.run()),
                 request.first().action(),
                 getEventId(),
                 request.answer().outcome(),
                 (request.answer().receivedMicros() - sentMicros) / 1e6,
-                selectedCount,
-                fleetLatencies.getCount(),
-                firstAppliedSecondsByRegion.values().stream()
-                        .max(Double::compare)
-                        .orElse(null),
-                fleetLatencies.getPercentile(50),
-                fleetLatencies.getPercentile(95),
-                fleetLatencies.getPercentile(99),
-                worstRegion,
-                getWorstPercentile(regionLatencies, 95),
-                getWorstPercentile(regionLatencies, 99),
-                selectedCount == 0 ? null : (double) confirmedCount / selectedCount,
-                isCancel && request.mayHaveEffect() ? countNotReleased(outages, event, deviceCount) : null);
+                fleet.selectedCount(),
+                fleet.onlineCount(),
+                firstAppliedSeconds,
+                fleet.p50Seconds(),
+                fleet.p95Seconds(),
+                fleet.p99Seconds(),
+                findRegionWithP95(regions, worstP95Seconds),
+                worstP95Seconds,
+                worstP99Seconds,
+                fleet.confirmedFractionAt60Seconds(),
+                isCancel && request.mayHaveEffect()
+                        ? countNotReleased(
+                                context.outages(), event, context.devices().getCount())
+                        : null,
+                regions,
+                new TreeMap<>(Maps.transformValues(linkSamples, ReachSamples::buildReach)),
+                firstAppliedSeconds == null || worstP95Seconds == null || worstP99Seconds == null
+                        ? null
+                        : findPowerReturn(context, firstAppliedSeconds, worstP95Seconds, worstP99Seconds),
+                context.costs().buildStep(sentMicros, fleetSamples.getConfirmedCount()));
+    }
+
+    /** The request waited for power if a node started after it was sent and before it had reached every region. */
+    private Report.@Nullable PowerReturn findPowerReturn(
+            RunContext context, double firstAppliedSeconds, double worstP95Seconds, double worstP99Seconds) {
+        Long startMicros = context.nodeStartMicros().ceiling(request.getSentMicros());
+        if (startMicros == null) {
+            return null;
+        }
+        double waitSeconds = (startMicros - request.getSentMicros()) / 1e6;
+        return waitSeconds > firstAppliedSeconds
+                ? null
+                : new Report.PowerReturn(
+                        (startMicros - context.run().startMicros()) / 1e6,
+                        worstP95Seconds - waitSeconds,
+                        worstP99Seconds - waitSeconds);
     }
 
     private boolean isCausedByRequest(Round round) {
@@ -167,18 +213,18 @@ final class StepReach {
         return seconds;
     }
 
-    private static @Nullable String findWorstRegion(Map<String, Samples> regionLatencies, int percent) {
-        Double worstSeconds = getWorstPercentile(regionLatencies, percent);
-        return regionLatencies.entrySet().stream()
-                .filter(entry -> Objects.equals(entry.getValue().getPercentile(percent), worstSeconds))
+    private static @Nullable String findRegionWithP95(Map<String, Report.Reach> regions, @Nullable Double seconds) {
+        return regions.entrySet().stream()
+                .filter(entry ->
+                        seconds != null && seconds.equals(entry.getValue().p95Seconds()))
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(null);
     }
 
-    private static @Nullable Double getWorstPercentile(Map<String, Samples> regionLatencies, int percent) {
-        return regionLatencies.values().stream()
-                .map(samples -> Objects.requireNonNull(samples.getPercentile(percent)))
+    private static <T> @Nullable Double findMaximum(Map<String, T> regions, Function<T, @Nullable Double> getSeconds) {
+        return regions.values().stream()
+                .flatMap(region -> Stream.ofNullable(getSeconds.apply(region)))
                 .max(Double::compare)
                 .orElse(null);
     }

@@ -1,20 +1,16 @@
 package io.gridshed.simulator.runner;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
-import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;
-import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
-import io.gridshed.simulator.history.StatusLatencyRecord;
 import io.gridshed.simulator.scenario.Step;
 import io.gridshed.simulator.scenario.Timeline;
 import java.time.Duration;
@@ -25,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,14 +29,11 @@ final class EventMonitor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration TRIGGER_POLL_INTERVAL = Duration.ofMillis(5);
 
-    private final OperatorClient center;
+    private final StatusClient client;
     private final Supplier<List<String>> eventIdSource;
     private final Fleet fleet;
     /** Shards are equal samples of the fleet, so this factor extrapolates from one to all. */
     private final int shardCount;
-
-    private final int deviceCount;
-    private final SplittableRandom random = new SplittableRandom(0);
 
     private final HistoryWriter history;
     private final RunLog log;
@@ -51,18 +43,16 @@ final class EventMonitor implements AutoCloseable {
             Thread.ofPlatform().name("event-monitor").daemon().unstarted(this::pollEvents);
 
     EventMonitor(
-            OperatorClient center,
+            StatusClient client,
             Supplier<List<String>> eventIdSource,
             Fleet fleet,
             Shard shard,
-            int deviceCount,
             HistoryWriter history,
             RunLog log) {
-        this.center = center;
+        this.client = client;
         this.eventIdSource = eventIdSource;
         this.fleet = fleet;
         shardCount = shard.count();
-        this.deviceCount = deviceCount;
         this.history = history;
         this.log = log;
     }
@@ -125,7 +115,7 @@ final class EventMonitor implements AutoCloseable {
                 for (String eventId : eventIdSource.get()) {
                     if (!endedEventIds.contains(eventId)) {
                         findStatus(eventId, POLL_INTERVAL.multipliedBy(2)).ifPresent(this::recordStatus);
-                        pollDevice();
+                        client.probeDevice("device");
                     }
                 }
             }
@@ -169,28 +159,6 @@ final class EventMonitor implements AutoCloseable {
     }
 
     private Optional<EventStatus> findStatus(String eventId, Duration maxAge) {
-        return fetchStatus("event", () -> center.getEventStatus(eventId, maxAge));
-    }
-
-    /** Reads a device's status only to measure the latency. */
-    private void pollDevice() {
-        String deviceId = Population.formatDeviceId(random.nextInt(deviceCount));
-        var _ = fetchStatus("device", () -> center.getDevice(deviceId));
-    }
-
-    private <T> Optional<T> fetchStatus(String subject, Supplier<T> request) {
-        long sentMicros = ReferenceClock.getMicros();
-        try {
-            return Optional.of(request.get());
-        } catch (ProblemException _) {
-            // Faults make the center unavailable at times; the next poll tries again.
-            return Optional.empty();
-        } finally {
-            if (!Thread.currentThread().isInterrupted()) {
-                history.appendRecord(
-                        HistoryFile.STATUS_LATENCY,
-                        new StatusLatencyRecord(subject, sentMicros, ReferenceClock.getMicros()));
-            }
-        }
+        return client.findEventStatus("event", eventId, maxAge);
     }
 }

@@ -6,6 +6,7 @@ import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.report.Report;
 import io.gridshed.simulator.report.ReportBuilder;
+import io.gridshed.simulator.report.ReportText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ public record RunResult(Report report, CheckReport check, List<String> violation
     /** The file in which a run lists the violations that only it could observe, one per line. */
     static final String VIOLATIONS_FILE = "run-violations.txt";
 
-    /** Checks the history in {@code directory}, and writes {@code check.txt} and {@code report.json} there. */
+    /** Checks the history in {@code directory}, and writes {@code check.txt}, {@code report.txt} and {@code report.json} there. */
     public static RunResult evaluateHistory(Path directory, Consumer<String> progressListener) throws IOException {
         progressListener.accept("Checking the history");
         var history = new HistoryReader(directory);
@@ -32,6 +33,7 @@ public record RunResult(Report report, CheckReport check, List<String> violation
         Mappers.JSON
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("report.json").toFile(), report);
+        Files.write(directory.resolve("report.txt"), ReportText.formatReport(report));
         return new RunResult(report, check, violations);
     }
 }

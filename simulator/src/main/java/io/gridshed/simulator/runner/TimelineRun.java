@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 /** One pass through a scenario's timeline, on a cluster and a fleet that are ready. */
 final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final Scenario scenario;
+    private final ClusterDirectory directory;
     private final Fleet fleet;
     private final HistoryWriter history;
     private final RunLog log;
@@ -33,7 +34,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final RequestSender sender;
     private final ResultRecorder results;
     private final OperatorStepRunner operatorSteps;
+    private final StatusClient statusClient;
     private final EventMonitor monitor;
+    private final StormProbe stormProbe = new StormProbe();
 
     TimelineRun(
             Scenario scenario,
@@ -45,6 +48,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             Shard shard) {
         this.shard = shard;
         this.scenario = scenario;
+        this.directory = directory;
         this.fleet = fleet;
         this.history = history;
         this.log = log;
@@ -55,8 +59,8 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         sender = new RequestSender(clientsBySite, history, fleet, log);
         results = new ResultRecorder(center, history, log);
         operatorSteps = new OperatorStepRunner(sender, results, fleet, log.getStartMicros());
-        monitor = new EventMonitor(
-                center, sender::getAcceptedEventIds, fleet, shard, scenario.deviceCount(), history, log);
+        statusClient = new StatusClient(center, scenario.deviceCount(), history);
+        monitor = new EventMonitor(statusClient, sender::getAcceptedEventIds, fleet, shard, history, log);
     }
 
     /** Returns at {@code duration_s}, or when the last step has ended, with the fleet stopped. */
@@ -76,9 +80,14 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         Timeline.sleepUntil(log.getStartMicros());
         fleet.startTimeline();
         try (fleet;
-                monitor) {
+                monitor;
+                stormProbe;
+                var usage = new UsageSampler(history, log.getStartMicros())) {
+            usage.startSamplingFleet(fleet);
             if (shard.index() == 0) {
                 monitor.startPolling();
+                stormProbe.startProbing(statusClient, sender::getAcceptedEventIds);
+                usage.startSamplingNodes(directory);
             }
             new Timeline(scenario, log.getStartMicros(), this).runSteps();
         }
@@ -102,6 +111,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         switch (step.action()) {
             case Step.OnDevices(DeviceStep action) -> {
                 fleet.runStep(action, stepIndex, step.saveAs());
+                stormProbe.observeStep(action);
                 log.printProgress(step.source().path("action").asText());
             }
             case Step.OnServers(ServerStep action) -> serverSteps.runStep(action, step.saveAs(), startedCallback);

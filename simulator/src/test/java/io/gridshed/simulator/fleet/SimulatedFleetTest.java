@@ -42,6 +42,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SimulatedFleetTest {
@@ -191,21 +192,44 @@ class SimulatedFleetTest {
         assertThatThrownBy(() -> fleet.getEventTruth("E1")).hasMessage("The fleet is closed");
     }
 
+    @Test
+    @Timeout(90)
+    void startsWithoutADeviceThatCannotConnectAndReportsIt() throws Exception {
+        createFleet("{}", 7);
+
+        FleetProgress progress = fleet.awaitReady(Duration.ofDays(1), _ -> {});
+        fleet.startTimeline();
+        assertThat(fleet.measureUsage().datagramCount()).isGreaterThan(4L * DEVICE_COUNT);
+        stopFleet();
+
+        assertThat(progress.isReady()).isTrue();
+        assertThat(new HistoryReader(directory).readRecords(HistoryFile.STARTUP))
+                .singleElement()
+                .satisfies(startup -> {
+                    assertThat(startup.unconnectedAtStartCount()).isPositive();
+                    assertThat(startup.neverConnectedCount()).isPositive();
+                    assertThat(startup.slowestConnectSeconds()).isPositive();
+                });
+    }
+
     private void startFleet(String networkYaml) throws IOException, InterruptedException {
+        createFleet(networkYaml, -1);
+        awaitCondition(() -> fleet.getProgress().equals(new FleetProgress(DEVICE_COUNT, DEVICE_COUNT, DEVICE_COUNT)));
+        fleet.startTimeline();
+    }
+
+    private void createFleet(String networkYaml, int ignoredDevice) throws IOException {
         Population population = FleetFixtures.createPopulation(
                 1,
                 DEVICE_COUNT,
                 FLEET,
                 new TelemetrySettings(300, 2),
                 FleetFixtures.parseYaml(networkYaml, NetworkSettings.class));
-        node = new TestNode(population);
+        node = new TestNode(population, ignoredDevice);
         history = HistoryWriter.createWriter(directory);
         Path credentialsFile = node.writeCredentials(directory.resolve("credentials.csv"));
         fleet = SimulatedFleet.startFleet(
                 new FleetOptions(population, Shard.WHOLE_FLEET, credentialsFile, null, history, 2));
-        assertThat(fleet.awaitReady(TIMEOUT, _ -> {}))
-                .isEqualTo(new FleetProgress(DEVICE_COUNT, DEVICE_COUNT, DEVICE_COUNT));
-        fleet.startTimeline();
     }
 
     private void runStep(String yaml, String saveAs) {

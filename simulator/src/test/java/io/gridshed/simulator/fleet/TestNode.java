@@ -57,9 +57,12 @@ final class TestNode implements AutoCloseable {
     private final Set<Integer> handshakeDevices = new HashSet<>();
     private final Map<Integer, SocketAddress> firstAddresses = new HashMap<>();
     private final Population population;
+    private final int ignoredDevice;
     private DesiredState state = DesiredState.createIdle(new SequenceNumber(1, 1));
 
-    TestNode(Population population) throws IOException {
+    /** @param ignoredDevice the device whose hellos get no answer, or -1 */
+    TestNode(Population population, int ignoredDevice) throws IOException {
+        this.ignoredDevice = ignoredDevice;
         this.population = population;
         Thread.ofPlatform().daemon().start(() -> serveSocket(deviceSocket, false));
         Thread.ofPlatform().daemon().start(() -> serveSocket(backlogSocket, true));
@@ -141,7 +144,7 @@ final class TestNode implements AutoCloseable {
             int device = population.findDevice(header.getDeviceId());
             handshakeDevices.add(device);
             endpoint.writeChallenge(header, device, device, output);
-            return true;
+            return device != ignoredDevice;
         }
         int device = header.getDeviceIndex();
         return switch (isBacklog ? backlogEndpoint.verifyDatagram(header) : endpoint.verifyDatagram(header, device)) {

@@ -16,11 +16,13 @@ import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.history.EventStatusRecord;
+import io.gridshed.simulator.history.FleetUsageRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.LoggedCommand;
+import io.gridshed.simulator.history.NodeUsageRecord;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReconnectRow;
 import io.gridshed.simulator.history.ResultRecord;
@@ -56,7 +58,9 @@ class ReportBuilderTest {
         log = history.createTable(HistoryTables.DEVICE_LOG, 0);
         history.appendRecord(HistoryFile.RUN, new RunRecord(1, "test", 1, 200, toMicros(0), 400, 60));
         try (var devices = history.createDeviceTable()) {
-            listIds(0, 200).forEach(id -> devices.addRow(new DeviceRow(id, "north", "f", "battery", false, false)));
+            IntStream.range(0, 200)
+                    .forEach(device -> devices.addRow(new DeviceRow(
+                            "d" + device, "north", "f", "battery", false, false, device < 150 ? "cable" : "cellular")));
         }
     }
 
@@ -224,7 +228,97 @@ class ReportBuilderTest {
         }
         addLinkRow(72, "d2", LINK_DOWN);
 
-        assertThat(buildReport().backlog()).isEqualTo(new Report.Backlog(1500, 35, 2, 4, 1));
+        assertThat(buildReport().backlog())
+                .isEqualTo(new Report.Backlog(
+                        1500,
+                        35,
+                        2,
+                        4,
+                        1,
+                        new Report.Recovery(4, 2.0, 2, 0, 0, 0),
+                        new Report.Recovery(3, 10.0, 10, 0, 1, 2)));
+    }
+
+    @Test
+    void reportsDevicesThatNeverFinishAfterTheirLinkReturns() throws IOException {
+        try (var reconnects = history.createTable(HistoryTables.RECONNECTS, 0);
+                var outageReturns = history.createTable(HistoryTables.OUTAGE_RETURNS, 0)) {
+            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, 0));
+            outageReturns.addRow(new ReconnectRow("d1", 0, toMicros(60), 0, 1, 0));
+        }
+        addLinkRow(360, "d1", LINK_DOWN);
+
+        Report report = buildReport();
+
+        assertThat(report.backlog().drainSeconds()).isInfinite();
+        assertThat(report.backlog().durable())
+                .isEqualTo(new Report.Recovery(0, Double.POSITIVE_INFINITY, 0, 1, 0, 340));
+        assertThat(report.outageReturns().connect()).isEqualTo(new Report.Recovery(0, null, 0, 0, 1, 300));
+        assertThat(ReportText.formatReport(report))
+                .anyMatch(line -> line.contains("1 unfinished and 0 interrupted, after up to 340.0 s"));
+    }
+
+    @Test
+    void separatesReachByLinkClass() throws IOException {
+        addRequest("a", "submit_event", 30, "acknowledged", "");
+        addRound("north", 1, 10, listIds(147, 152), List.of());
+        listIds(147, 150).forEach(id -> addRow(31, id, CONFIRMED, 10, true));
+        addRow(38, "d150", CONFIRMED, 10, true);
+        addLinkRow(10, "d151", LINK_DOWN);
+
+        assertThat(buildReport().steps().getFirst().linkClasses())
+                .isEqualTo(Map.of(
+                        "cable",
+                        new Report.Reach(3, 3, 1.0, 1.0, 1.0, 1.0),
+                        "cellular",
+                        new Report.Reach(2, 1, 8.0, 8.0, 8.0, 0.5)));
+    }
+
+    @Test
+    void countsReachFromTheFirstNodeStartAfterAnExternalPowerLoss() throws IOException {
+        addRequest("a", "submit_event", 30, "acknowledged", "");
+        addRequest("b", "cancel_event", 101, "unknown", "");
+        addRequest("b", "cancel_event", 125, "acknowledged", "");
+        addRound("north", 1, 10, listIds(0, 1), List.of());
+        addRow(31, "d0", CONFIRMED, 10, true);
+        addRow(130, "d0", CONFIRMED, 11, false);
+        history.appendRecord(HistoryFile.NODE_USAGE, new NodeUsageRecord(toMicros(98), "north-1", 200, 50, null));
+        history.appendRecord(HistoryFile.NODE_USAGE, new NodeUsageRecord(toMicros(124), "north-1", 8, 9, null));
+        history.appendRecord(HistoryFile.NODE_USAGE, new NodeUsageRecord(toMicros(124), "north-2", 6, 9, null));
+
+        List<Report.Step> steps = buildReport().steps();
+
+        assertThat(steps)
+                .extracting(Report.Step::fromPowerReturn)
+                .containsExactly(null, new Report.PowerReturn(116, 14, 14));
+        assertThat(steps.get(1).cost()).isEqualTo(new Cost.Step(null, null, null));
+    }
+
+    @Test
+    void computesCostsFromTheSamplesOfAllNodesAndShards() throws IOException {
+        addRequest("a", "submit_event", 31, "acknowledged", "");
+        addRequest("b", "cancel_event", 100, "acknowledged", "");
+        addRound("north", 1, 10, listIds(0, 100), List.of());
+        listIds(0, 100).forEach(id -> addRow(32, id, CONFIRMED, 10, true));
+        for (int second = 0; second <= 400; second += 2) {
+            for (int process = 0; process < 2; process++) {
+                double cpuSeconds = 0.5 * second + (second > 31 ? 3 : 0);
+                history.appendRecord(
+                        HistoryFile.NODE_USAGE,
+                        new NodeUsageRecord(
+                                toMicros(second), "north-" + process, 60 + second, cpuSeconds, second == 32 ? 9L : 5L));
+                history.appendRecord(
+                        HistoryFile.FLEET_USAGE,
+                        new FleetUsageRecord(
+                                toMicros(second), process, cpuSeconds / 2, 60, 5L * second, 400L * second));
+            }
+        }
+
+        Report report = buildReport();
+
+        assertThat(report.steps().getFirst().cost()).isEqualTo(new Cost.Step(1.0, 60_000.0, 30_000.0));
+        assertThat(report.idle()).isEqualTo(new Cost.Idle(131, 400, 1.0, 0.5, 5.0, 400.0));
+        assertThat(report.nodes()).hasSize(2).containsEntry("north-1", new Cost.Node(0.5, 9L, 5L));
     }
 
     private Report buildReport() throws IOException {

@@ -14,7 +14,7 @@ public final class HomeLink {
     /** The result for a datagram that never arrives. */
     public static final long DROPPED = -1;
 
-    private static final int IP_AND_UDP_HEADER_BYTES = 28;
+    public static final int IP_AND_UDP_HEADER_BYTES = 28;
     /** The router's uplink buffer, as the time that it takes to drain. */
     private static final long MAX_UPLINK_QUEUE_MICROS = 2_000_000;
 

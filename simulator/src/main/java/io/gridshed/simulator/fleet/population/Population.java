@@ -7,6 +7,7 @@ import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.LoadTrace;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
+import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
 import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
@@ -27,6 +28,7 @@ public final class Population {
     private final FleetDefinition definition;
     private final List<Feeder> feeders;
     private final WeightedChoice<DeviceType> typeChoice;
+    private final WeightedChoice<LinkClass> linkChoice;
     private final int[] homeByDevice;
     private final Feeder[] feederByDevice;
 
@@ -38,6 +40,7 @@ public final class Population {
             var typeSettings = settings.deviceTypes().get(type);
             return typeSettings == null ? 0 : typeSettings.fraction();
         });
+        linkChoice = new WeightedChoice<>(definition.network().deviceLinks(), LinkClass::fraction);
         homeByDevice = new int[definition.deviceCount()];
         feederByDevice = new Feeder[definition.deviceCount()];
         var feederChoice = new WeightedChoice<>(feeders, Feeder::fleetFraction);
@@ -92,6 +95,10 @@ public final class Population {
         return typeChoice.chooseItem(drawUniform(device, "device_type"));
     }
 
+    public LinkClass getLinkClass(int device) {
+        return linkChoice.chooseItem(drawUniform(getHome(device), "link_class"));
+    }
+
     public boolean isExempt(int device) {
         return drawUniform(device, "exempt") < definition.fleet().exemptFraction();
     }
@@ -131,7 +138,8 @@ public final class Population {
                 getFeeder(device).feederId(),
                 getType(device).getExternalName(),
                 isExempt(device),
-                isOptedOut(device));
+                isOptedOut(device),
+                getLinkClass(device).name());
     }
 
     public List<String> listDeviceIds(IntPredicate filter) {

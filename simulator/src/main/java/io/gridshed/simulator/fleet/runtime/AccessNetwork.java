@@ -28,6 +28,8 @@ final class AccessNetwork {
     private final SharedSockets sockets;
     private final RouterMappings mappings;
     private final Map<String, MessageHold> holds = new LinkedHashMap<>();
+    private long datagramCount;
+    private long datagramBytes;
 
     AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount) {
         this.loop = loop;
@@ -42,6 +44,7 @@ final class AccessNetwork {
             MessageKind kind,
             ByteWriter datagram,
             @Nullable LoggedCommand confirmed) {
+        countDatagram(datagram.getLength());
         long sentMicros = device.link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
         int copyCount = sentMicros == HomeLink.DROPPED ? 0 : device.link.drawUplinkCopyCount();
         if (copyCount == 0) {
@@ -58,6 +61,7 @@ final class AccessNetwork {
     }
 
     void receiveDatagram(SimulatedDevice device, ServerPort source, int socketIndex, byte[] array, int length) {
+        countDatagram(length);
         FromNode message = device.inspectDatagram(array, length);
         if (message != null && device.isLinkUp()) {
             for (int copy = device.link.drawDownlinkCopyCount(); copy > 0; copy--) {
@@ -73,6 +77,15 @@ final class AccessNetwork {
         if (!offerToHolds(transit, direction)) {
             loop.scheduleTask(dueMicros, transit);
         }
+    }
+
+    /** Returns the datagrams that have entered the links, in either direction. */
+    long getDatagramCount() {
+        return datagramCount;
+    }
+
+    long getDatagramBytes() {
+        return datagramBytes;
     }
 
     void clearMappings(SimulatedDevice device) {
@@ -94,6 +107,11 @@ final class AccessNetwork {
             loop.scheduleTask(dueMicros, message);
             dueMicros += RELEASE_INTERVAL_MICROS;
         }
+    }
+
+    private void countDatagram(int payloadLength) {
+        datagramCount++;
+        datagramBytes += payloadLength + HomeLink.IP_AND_UDP_HEADER_BYTES;
     }
 
     private void startTransit(Transit transit, Direction direction, long sentMicros) {

@@ -8,6 +8,7 @@ import io.gridshed.simulator.fleet.FleetProgress;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.HomeOutages;
+import io.gridshed.simulator.fleet.link.LinkTraffic;
 import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.ServerPort;
 import io.gridshed.simulator.fleet.link.SharedSockets;
@@ -21,7 +22,7 @@ import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 import io.gridshed.simulator.history.HistoryFile;
-import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.history.StartupRecord;
 import io.gridshed.simulator.random.WeightedChoice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
@@ -59,6 +60,8 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private final IntConsumer wakeupHandler = this::wakeUpDevice;
     private @Nullable HomeOutages outages;
     private int bootedCount;
+    private int mqttDeviceCount;
+    private FleetProgress startProgress = new FleetProgress(0, 0, 0);
 
     /** @param deviceNumbers at least one device, ascending, with all running devices of each home */
     public DeviceGroup(FleetBlueprint blueprint, int groupNumber, int[] deviceNumbers) throws IOException {
@@ -120,6 +123,24 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         return sockets.getCounts();
     }
 
+    public LinkTraffic getLinkTraffic() {
+        return new LinkTraffic(
+                devices.length - mqttDeviceCount,
+                context.network().getDatagramCount(),
+                context.network().getDatagramBytes());
+    }
+
+    public StartupRecord getStartup() {
+        GroupContext.ReadinessCounts readiness = context.readiness();
+        return new StartupRecord(
+                devices.length - startProgress.connectedCount(),
+                devices.length - startProgress.historyUploadedCount(),
+                devices.length - readiness.connectedCount,
+                devices.length - readiness.historyUploadedCount,
+                readiness.slowestConnectMicros / 1e6,
+                readiness.slowestHistoryMicros / 1e6);
+    }
+
     public EventTruth getEventTruth(String eventId) {
         return context.ledgers().getEventTruth(eventId);
     }
@@ -130,7 +151,8 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 .count();
     }
 
-    public void startOutages() {
+    public void startTimeline() {
+        startProgress = getProgress();
         NetworkSettings.Outages settings = definition.network().deviceOutages();
         if (settings != null) {
             int[] homes = new int[homeStartSlots.size() - 1];
@@ -193,7 +215,6 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private void createDevices() {
         Population population = blueprint.options().population();
         long seed = definition.seed();
-        var linkClasses = new WeightedChoice<>(definition.network().deviceLinks(), NetworkSettings.LinkClass::fraction);
         var offsetClasses =
                 new WeightedChoice<>(definition.clocks().deviceOffsets(), ClockSettings.OffsetClass::fraction);
         int historyCount =
@@ -206,8 +227,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 link = devices[slot - 1].link;
             } else {
                 homeStartSlots.add(slot);
-                var linkClass = linkClasses.chooseItem(RandomStream.drawUniform(seed, home, "link_class"));
-                link = new HomeLink(seed, home, definition.network(), linkClass);
+                link = new HomeLink(seed, home, definition.network(), population.getLinkClass(device));
             }
             devices[slot] = new SimulatedDevice(
                     context,
@@ -222,6 +242,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
             devices[slot].readings.addHistory(historyCount);
             if (blueprint.mqttConnector() != null && population.usesMqtt(device)) {
                 devices[slot].enableMqtt(blueprint.mqttConnector());
+                mqttDeviceCount++;
             }
         }
         homeStartSlots.add(devices.length);

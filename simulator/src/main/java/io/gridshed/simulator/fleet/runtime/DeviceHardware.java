@@ -21,6 +21,9 @@ abstract class DeviceHardware implements DevicePlatform {
     final MeteredAppliance meter;
     final DeviceReadings readings;
     final DeviceRecorder recorder;
+    /** The first boot, or {@link Long#MAX_VALUE} once the link has gone down, which keeps its start out of the slowest times. */
+    long bootMicros = Long.MAX_VALUE;
+
     private final String region;
     private DurableState durableState = DurableState.FACTORY_NEW;
     private boolean hasConnected;
@@ -146,7 +149,7 @@ abstract class DeviceHardware implements DevicePlatform {
         recorder.recordCompletedSync();
         if (!hasConnected) {
             hasConnected = true;
-            context.readiness().connectedCount++;
+            context.readiness().addConnected(context.loop().getNowMicros() - bootMicros);
             countUploadedHistory();
         }
     }
@@ -164,7 +167,7 @@ abstract class DeviceHardware implements DevicePlatform {
     private void countUploadedHistory() {
         if (!hasUploadedHistory && !readings.hasPendingHistory()) {
             hasUploadedHistory = true;
-            context.readiness().historyUploadedCount++;
+            context.readiness().addHistoryUploaded(context.loop().getNowMicros() - bootMicros);
         }
     }
 }

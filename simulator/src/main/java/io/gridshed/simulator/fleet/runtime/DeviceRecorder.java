@@ -6,7 +6,6 @@ import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
-import io.gridshed.simulator.history.ReconnectRow;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the history of one device, and leaves out the rows that repeat what it already holds. */
@@ -19,17 +18,8 @@ final class DeviceRecorder {
     private long confirmedMicros;
     private @Nullable LoggedCommand confirmed;
     private @Nullable LoggedCommand runningCurtailment;
-    private @Nullable Reconnect reconnect;
-
-    /** A reconnect whose row is not complete yet. */
-    private static final class Reconnect {
-        long stepMicros;
-        long linkUpMicros;
-        long currentStateMicros;
-        long drainedMicros;
-        int readingCount;
-        int acknowledgedCount;
-    }
+    private @Nullable LinkReturn stepReturn;
+    private @Nullable LinkReturn outageReturn;
 
     DeviceRecorder(GroupLog log, EventLoop loop, String deviceId) {
         this.log = log;
@@ -103,46 +93,35 @@ final class DeviceRecorder {
     }
 
     void startReconnect(long stepMicros, int readingCount) {
-        finishReconnect();
-        reconnect = new Reconnect();
-        reconnect.stepMicros = stepMicros;
-        reconnect.linkUpMicros = loop.getNowMicros();
-        reconnect.readingCount = readingCount;
-        recordAcknowledgedReadings(0);
+        LinkReturn.writeRow(stepReturn);
+        stepReturn = new LinkReturn(log.reconnects, deviceId, stepMicros, loop.getNowMicros(), readingCount);
+    }
+
+    void startOutageReturn(int readingCount) {
+        LinkReturn.writeRow(outageReturn);
+        outageReturn = new LinkReturn(log.outageReturns, deviceId, 0, loop.getNowMicros(), readingCount);
     }
 
     void recordCompletedSync() {
-        if (reconnect != null && reconnect.currentStateMicros == 0) {
-            reconnect.currentStateMicros = loop.getNowMicros();
-            if (reconnect.drainedMicros != 0) {
-                finishReconnect();
-            }
-        }
+        recordProgress(true, 0);
     }
 
     void recordAcknowledgedReadings(int readingCount) {
-        if (reconnect != null && reconnect.drainedMicros == 0) {
-            reconnect.acknowledgedCount += readingCount;
-            if (reconnect.acknowledgedCount >= reconnect.readingCount) {
-                reconnect.drainedMicros = loop.getNowMicros();
-                if (reconnect.currentStateMicros != 0) {
-                    finishReconnect();
-                }
-            }
-        }
+        recordProgress(false, readingCount);
     }
 
-    /** Writes the row of an open reconnect, complete or not. */
-    void finishReconnect() {
-        if (reconnect != null) {
-            log.reconnects.addRow(new ReconnectRow(
-                    deviceId,
-                    reconnect.stepMicros,
-                    reconnect.linkUpMicros,
-                    reconnect.currentStateMicros,
-                    reconnect.readingCount,
-                    reconnect.drainedMicros));
-            reconnect = null;
+    /** Writes the rows of the link returns that are still open at the end of the run. */
+    void finishLinkReturns() {
+        LinkReturn.writeRow(stepReturn);
+        LinkReturn.writeRow(outageReturn);
+    }
+
+    private void recordProgress(boolean hasCompletedSync, int acknowledgedCount) {
+        if (stepReturn != null) {
+            stepReturn = stepReturn.recordProgress(hasCompletedSync, acknowledgedCount, loop.getNowMicros());
+        }
+        if (outageReturn != null) {
+            outageReturn = outageReturn.recordProgress(hasCompletedSync, acknowledgedCount, loop.getNowMicros());
         }
     }
 

@@ -27,5 +27,17 @@ record GroupContext(
     static final class ReadinessCounts {
         int connectedCount;
         int historyUploadedCount;
+        long slowestConnectMicros;
+        long slowestHistoryMicros;
+
+        void addConnected(long elapsedMicros) {
+            connectedCount++;
+            slowestConnectMicros = Math.max(slowestConnectMicros, elapsedMicros);
+        }
+
+        void addHistoryUploaded(long elapsedMicros) {
+            historyUploadedCount++;
+            slowestHistoryMicros = Math.max(slowestHistoryMicros, elapsedMicros);
+        }
     }
 }

@@ -17,6 +17,7 @@ final class GroupLog implements Closeable {
     final TableWriter<DeviceLogRow> deviceLog;
     final TableWriter<AcknowledgedReadingsRow> acknowledgedReadings;
     final TableWriter<ReconnectRow> reconnects;
+    final TableWriter<ReconnectRow> outageReturns;
     final LoggedStateCache states = new LoggedStateCache();
     /** When the latest cancel, amend or exemption was sent. */
     long operatorChangeMicros;
@@ -29,6 +30,7 @@ final class GroupLog implements Closeable {
         deviceLog = closer.register(history.createTable(HistoryTables.DEVICE_LOG, fileNumber));
         acknowledgedReadings = closer.register(history.createTable(HistoryTables.ACKNOWLEDGED_READINGS, fileNumber));
         reconnects = closer.register(history.createTable(HistoryTables.RECONNECTS, fileNumber));
+        outageReturns = closer.register(history.createTable(HistoryTables.OUTAGE_RETURNS, fileNumber));
     }
 
     @Override

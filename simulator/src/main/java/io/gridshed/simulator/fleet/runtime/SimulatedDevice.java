@@ -56,6 +56,7 @@ final class SimulatedDevice extends DeviceHardware {
     /** Boots for the first time, as a device that has been metering since the origin. */
     void startDevice() {
         if (!hasBooted && powerCutCount == 0) {
+            bootMicros = context.loop().getNowMicros();
             long startJoules = meterElapsedIntervals();
             createAgent().resumeInterval(getRecordedUntilMillis(), startJoules);
             wakeUp();
@@ -123,6 +124,9 @@ final class SimulatedDevice extends DeviceHardware {
     void setOutage(boolean isDown) {
         isInOutage = isDown;
         updateLinkState();
+        if (isLinkUp) {
+            recorder.startOutageReturn(readings.getUnacknowledgedCount());
+        }
     }
 
     void disconnectLink(DisconnectMode mode) {
@@ -189,7 +193,7 @@ final class SimulatedDevice extends DeviceHardware {
     void finishHistory() {
         advanceAppliance();
         readings.logAcknowledgedReadings();
-        recorder.finishReconnect();
+        recorder.finishLinkReturns();
     }
 
     /** Returns whether the setting changed. A device without power takes no input. */
@@ -232,6 +236,7 @@ final class SimulatedDevice extends DeviceHardware {
         boolean isUp = !isDisconnected && !isInOutage && powerCutCount == 0;
         if (isUp != isLinkUp) {
             isLinkUp = isUp;
+            bootMicros = Long.MAX_VALUE;
             recorder.logEvent(isUp ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN);
         }
     }
