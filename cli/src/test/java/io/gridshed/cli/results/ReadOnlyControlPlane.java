@@ -1,6 +1,7 @@
 package io.gridshed.cli.results;
 
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.region.control.ControlPlane;
@@ -36,6 +37,11 @@ interface ReadOnlyControlPlane extends ControlPlane {
     @Override
     default CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
         throw new UnsupportedOperationException("The verifier appends no waivers");
+    }
+
+    @Override
+    default CompletableFuture<ControlResult> appendPresence(PresenceEntry presence) {
+        throw new UnsupportedOperationException("The verifier appends no presence");
     }
 
     @Override

@@ -1,14 +1,17 @@
 package io.gridshed.core.dispatch;
 
+import static io.gridshed.core.selection.SurveyCells.CELLS_PER_CLASS;
+
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
-import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.selection.Holdout;
+import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.MeteringKind;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -32,11 +35,6 @@ record CandidateSurvey(
     private static final double LEAST_USED_FRACTION = 0.35;
 
     private static final double SMALL_SIZE_FRACTION = 0.5;
-    private static final int USAGE_LEVEL_COUNT = 64;
-    private static final int SIZE_LEVEL_COUNT = 64;
-    private static final int CELLS_PER_CLASS = USAGE_LEVEL_COUNT * SIZE_LEVEL_COUNT;
-    /** Each device type has a metered and a runtime-only class. */
-    private static final int CLASS_COUNT = 2 * DeviceType.ALL.size();
 
     /** The devices of one type and metering kind, and those of them that could be controls. */
     record ClassSize(int deviceCount, int unusedCount) {
@@ -48,11 +46,10 @@ record CandidateSurvey(
      *
      * @param minimum a smaller class is left out
      */
-    static CandidateSurvey takeSurvey(
-            RegionState state, DeviceReports reports, CandidateScan scan, long holdoutKey, ClassSize minimum) {
-        EventDesign design = new Histogram(reports, scan).createDesign(minimum);
+    static CandidateSurvey takeSurvey(RegionState state, CandidateScan scan, long holdoutKey, ClassSize minimum) {
+        EventDesign design = new Histogram(state.getRegistry(), scan).createDesign(minimum);
         Strata strata = Strata.fromDesign(design);
-        Holdout holdout = Holdout.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
+        Holdout holdout = HoldoutDraw.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
         return new CandidateSurvey(
                 design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(),
                 strata,
@@ -63,52 +60,38 @@ record CandidateSurvey(
 
     /** Counts devices in cells of (class, usage level, size level). A stratum is a union of cells of one class. */
     private static final class Histogram {
-        private final DeviceReports reports;
-        private final int[] deviceCounts = new int[CLASS_COUNT * CELLS_PER_CLASS];
+        private final CandidateScan scan;
+        private final int[] deviceCounts = new int[SurveyCells.CELL_COUNT];
         private final int[] unusedCounts = new int[deviceCounts.length];
-        private final long[] controllableWatts = new long[deviceCounts.length];
         private final long[] totalRatedWatts = new long[deviceCounts.length];
         private final int[] deviceIndexes;
         /** Parallel to {@link #deviceIndexes}. */
         private final char[] deviceCells;
 
-        Histogram(DeviceReports reports, CandidateScan scan) {
-            this.reports = reports;
+        Histogram(DeviceRegistry registry, CandidateScan scan) {
+            this.scan = scan;
             deviceIndexes = scan.candidates().toArray();
             deviceCells = new char[deviceIndexes.length];
             for (int i = 0; i < deviceIndexes.length; i++) {
-                deviceCells[i] =
-                        (char) addDevice(deviceIndexes[i], scan.useCounts().getCount(deviceIndexes[i]));
+                deviceCells[i] = (char) addDevice(registry, deviceIndexes[i]);
             }
         }
 
-        /** Returns the cell of a device that {@code useCount} unfinished events have used. */
-        private int addDevice(int deviceIndex, int useCount) {
-            DeviceRegistry registry = reports.registry();
-            DeviceType type = registry.getDeviceType(deviceIndex);
-            int ratedWatts = registry.getRatedWatts(deviceIndex);
-            // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is
-            // overstated.
-            boolean isEstimated = registry.getMeteringKind(deviceIndex) == MeteringKind.RUNTIME;
-            // Counting an unfinished event would put its devices in a stratum without controls.
-            int eventCount = registry.getSeasonEventCount(deviceIndex) - useCount;
-            int cell = (2 * type.ordinal() + (isEstimated ? 1 : 0)) * CELLS_PER_CLASS
-                    + Math.clamp(eventCount, 0, USAGE_LEVEL_COUNT - 1) * SIZE_LEVEL_COUNT
-                    + (isEstimated ? 0 : getSizeLevel(ratedWatts));
+        /** Returns the device's cell. */
+        private int addDevice(DeviceRegistry registry, int deviceIndex) {
+            int useCount = scan.useCounts().getCount(deviceIndex);
+            int cell = SurveyCells.findCell(registry, deviceIndex, useCount);
             deviceCounts[cell]++;
-            totalRatedWatts[cell] += ratedWatts;
-            if (useCount == 0) {
-                unusedCounts[cell]++;
-                controllableWatts[cell] += DeviceReports.getControllableWatts(
-                        type, ratedWatts, PowerMeasurement.getPowerWatts(reports.getMeasurement(deviceIndex)));
-            }
+            unusedCounts[cell] += useCount == 0 ? 1 : 0;
+            totalRatedWatts[cell] += registry.getRatedWatts(deviceIndex);
             return cell;
         }
 
         EventDesign createDesign(ClassSize minimum) {
-            var design = EventDesign.newBuilder().setSurveyMillis(reports.nowMillis());
+            var ratios = new PowerRatios(scan.power());
+            var design = EventDesign.newBuilder().setSurveyMillis(scan.timeMillis());
             var stratumCodes = new byte[deviceCounts.length];
-            for (int classIndex = 0; classIndex < CLASS_COUNT; classIndex++) {
+            for (int classIndex = 0; classIndex < SurveyCells.CLASS_COUNT; classIndex++) {
                 int[] classCells = IntStream.range(classIndex * CELLS_PER_CLASS, (classIndex + 1) * CELLS_PER_CLASS)
                         .filter(cell -> deviceCounts[cell] > 0)
                         .toArray();
@@ -116,21 +99,15 @@ record CandidateSurvey(
                         || sumCells(unusedCounts, classCells) < minimum.unusedCount()) {
                     continue;
                 }
-                List<int[]> usageClasses =
-                        splitCells(classCells, cell -> cell % CELLS_PER_CLASS / SIZE_LEVEL_COUNT, LEAST_USED_FRACTION);
+                List<int[]> usageClasses = splitCells(classCells, SurveyCells::getUsageLevel, LEAST_USED_FRACTION);
                 for (int usageClass = 0; usageClass < usageClasses.size(); usageClass++) {
-                    List<int[]> sizeClasses = splitCells(
-                            usageClasses.get(usageClass), cell -> cell % SIZE_LEVEL_COUNT, SMALL_SIZE_FRACTION);
+                    List<int[]> sizeClasses =
+                            splitCells(usageClasses.get(usageClass), SurveyCells::getSizeLevel, SMALL_SIZE_FRACTION);
                     for (int sizeClass = 0; sizeClass < sizeClasses.size(); sizeClass++) {
                         int[] cells = sizeClasses.get(sizeClass);
-                        design.addStrata(StratumDesign.newBuilder()
-                                .setDeviceType(
-                                        DeviceType.ALL.get(classIndex / 2).name())
-                                .setIsEstimated(classIndex % 2 == 1)
+                        design.addStrata(describeCells(classIndex, cells, ratios)
                                 .setIsRecentlyUsed(usageClass > 0)
-                                .setIsLargeSizeClass(sizeClass > 0)
-                                .setRatedWatts(getMean(totalRatedWatts, deviceCounts, cells))
-                                .setControllableWatts(getMean(controllableWatts, unusedCounts, cells)));
+                                .setIsLargeSizeClass(sizeClass > 0));
                         for (int cell : cells) {
                             stratumCodes[cell] = (byte) design.getStrataCount();
                         }
@@ -175,20 +152,29 @@ record CandidateSurvey(
             return parts.isEmpty() && totalCount > 0 ? List.of(cells) : parts;
         }
 
-        private static double getMean(long[] totals, int[] counts, int[] cells) {
-            return (double) IntStream.of(cells).mapToLong(cell -> totals[cell]).sum()
-                    / Math.max(1, sumCells(counts, cells));
+        private StratumDesign.Builder describeCells(int classIndex, int[] cells, PowerRatios ratios) {
+            IntSummaryStatistics usageLevels =
+                    IntStream.of(cells).map(SurveyCells::getUsageLevel).summaryStatistics();
+            IntSummaryStatistics sizeLevels =
+                    IntStream.of(cells).map(SurveyCells::getSizeLevel).summaryStatistics();
+            double deviceCount = sumCells(deviceCounts, cells);
+            return StratumDesign.newBuilder()
+                    .setDeviceType(DeviceType.ALL.get(classIndex / 2).name())
+                    .setIsEstimated(classIndex % 2 == 1)
+                    .setFirstCell(SurveyCells.toCell(classIndex, usageLevels.getMin(), sizeLevels.getMin()))
+                    .setLastCell(SurveyCells.toCell(classIndex, usageLevels.getMax(), sizeLevels.getMax()))
+                    .setRatedWatts(IntStream.of(cells)
+                                    .mapToDouble(cell -> (double) totalRatedWatts[cell])
+                                    .sum()
+                            / deviceCount)
+                    .setControllableWatts(IntStream.of(cells)
+                                    .mapToDouble(cell -> totalRatedWatts[cell] * ratios.getRatio(cell))
+                                    .sum()
+                            / deviceCount);
         }
 
         private static int sumCells(int[] counts, int[] cells) {
             return IntStream.of(cells).map(cell -> counts[cell]).sum();
-        }
-
-        /** Returns a level that rises by 4 for each doubling of {@code ratedWatts}, from 16 W. */
-        private static int getSizeLevel(int ratedWatts) {
-            int exponentAndTwoMantissaBits = Float.floatToRawIntBits((float) ratedWatts) >> 21;
-            return Math.clamp(
-                    exponentAndTwoMantissaBits - (Float.floatToRawIntBits(16) >> 21), 0, SIZE_LEVEL_COUNT - 1);
         }
     }
 }

@@ -3,10 +3,8 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.SupplyCurve.Allocation;
 import io.gridshed.core.dispatch.SupplyCurve.StratumSupply;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import org.roaringbitmap.BitSetUtil;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -81,22 +79,10 @@ record DevicePools(
     }
 
     /** Returns the first {@code counts[i]} devices of {@code pool} in the order of each stratum {@code i}. */
-    private static RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
-        if (Arrays.stream(counts).allMatch(count -> count == 0)) {
-            return new RoaringBitmap();
-        }
-        BitSet poolBits = BitSetUtil.bitsetOf(pool);
-        var taken = new BitSet(poolBits.length());
-        for (int stratumIndex = 0; stratumIndex < counts.length; stratumIndex++) {
-            KeyedOrder order = index.getOrder(stratumIndex);
-            for (int position = 0, remainingCount = counts[stratumIndex]; remainingCount > 0; position++) {
-                int deviceIndex = order.getDeviceIndex(position);
-                if (poolBits.get(deviceIndex)) {
-                    taken.set(deviceIndex);
-                    remainingCount--;
-                }
-            }
-        }
-        return BitSetUtil.bitmapOf(taken);
+    private RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
+        return RoaringBitmap.or(IntStream.range(0, counts.length)
+                .filter(i -> counts[i] > 0)
+                .mapToObj(i -> index.getOrder().takeFirst(RoaringBitmap.and(strata.getMembers(i), pool), counts[i]))
+                .iterator());
     }
 }

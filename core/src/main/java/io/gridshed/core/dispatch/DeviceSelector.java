@@ -9,6 +9,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.selection.Holdout;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,17 +69,17 @@ final class DeviceSelector {
         presenceTimeoutMillis = settings.presenceTimeout().toMillis();
     }
 
-    CandidateSurvey getSurvey(EventSpec spec, DeviceReports reports) {
-        return recordSurvey(surveys.getSurvey(reports, spec));
+    CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
+        return recordSurvey(surveys.getSurvey(spec, nowMillis));
     }
 
-    /** Surveys the whole region, and discards the indexes of the events that have stopped running. */
-    CandidateSurvey refreshSurvey(DeviceReports reports) {
+    /** Surveys the whole region if that is due, and discards the indexes of the events that have stopped running. */
+    CandidateSurvey refreshSurvey(long nowMillis) {
         indexesByEventId
                 .keySet()
                 .removeIf(eventId ->
                         state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
-        return recordSurvey(surveys.refreshSurvey(reports, EventSpec.getDefaultInstance()));
+        return recordSurvey(surveys.refreshRegionSurvey(nowMillis));
     }
 
     /** Returns the rated power of the devices that {@code survey} omits only because this node has just started. */
@@ -98,30 +99,29 @@ final class DeviceSelector {
     }
 
     /** Prepares a round of an event that has selected no device. */
-    Selection prepareFirstSelection(EventSpec spec, DeviceReports reports, long orderKey) {
-        CandidateSurvey survey = getSurvey(spec, reports);
+    Selection prepareFirstSelection(EventSpec spec, long nowMillis, long orderKey) {
+        CandidateSurvey survey = getSurvey(spec, nowMillis);
         var index = new EventIndex(
                 survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata(), state.getAppliedIndex());
         indexesByEventId.put(spec.getEventId(), index);
-        return new Selection(index, findAvailability(spec, survey, reports.nowMillis()), Optional.empty());
+        return new Selection(index, findAvailability(spec, survey, nowMillis), Optional.empty());
     }
 
     /** Prepares a round of an event that has selected devices, with late strata if they are due. */
-    Selection prepareLaterSelection(RegionEvent event, DeviceReports reports) {
+    Selection prepareLaterSelection(RegionEvent event, long nowMillis) {
         EventSpec spec = event.getSpec();
-        long nowMillis = reports.nowMillis();
         EventIndex index = indexesByEventId.get(event.getEventId());
         if (index == null || !index.matchesDesign(event.design())) {
             index = new EventIndex(event.design(), Strata.fromDesign(event.design()), state.getAppliedIndex());
         }
-        CandidateScan scan = CandidateScan.scanScope(
-                state, overlaps, reports, spec, index.getStrata().getCandidates());
+        CandidateScan scan =
+                CandidateScan.scanScope(state, overlaps, spec, index.getStrata().getCandidates(), nowMillis);
         Optional<EventDesign> lateDesign = Optional.empty();
         if (isLateSurveyDue(event, index.getStrata(), scan.candidates().getCardinality(), nowMillis)) {
             var minimum = new CandidateSurvey.ClassSize(
                     MINIMUM_LATE_COUNT, EventPriorities.isEmergency(spec) ? 0 : MINIMUM_LATE_COUNT);
             CandidateSurvey survey =
-                    recordSurvey(CandidateSurvey.takeSurvey(state, reports, scan, overlaps.getHoldoutKey(), minimum));
+                    recordSurvey(CandidateSurvey.takeSurvey(state, scan, overlaps.getHoldoutKey(), minimum));
             if (survey.strata().getStratumCount() > 0) {
                 lateDesign = Optional.of(survey.design());
                 index = index.appendStrata(survey.design());

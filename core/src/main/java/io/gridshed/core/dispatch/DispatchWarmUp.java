@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.gridshed.core.format.StoredMessages;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -13,7 +14,9 @@ import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.protocol.message.DeviceType;
 
 /**
@@ -28,10 +31,12 @@ public final class DispatchWarmUp {
     private final RegionStateMachine state = new RegionStateMachine();
     private final DeviceObservations observations = new DeviceObservations();
     private final RoundPlanner planner;
+    private final PresencePlanner presencePlanner;
     private final long nowMillis;
 
     private DispatchWarmUp(DispatchSettings settings, long nowMillis) {
         planner = new RoundPlanner(state, observations, settings);
+        presencePlanner = new PresencePlanner(state, new ObservedPresence(state, observations, settings));
         this.nowMillis = nowMillis;
     }
 
@@ -67,6 +72,8 @@ public final class DispatchWarmUp {
     }
 
     private int runEvent(String eventId) {
+        presencePlanner.commitAllChanges(
+                nowMillis, entry -> applyEntry(createEntry().setPresence(entry)));
         EventSpec.Builder spec = EventSpec.newBuilder()
                 .setEventId(eventId)
                 .setRevision(1)
@@ -75,9 +82,10 @@ public final class DispatchWarmUp {
         spec.setTargetWatts(
                 (long) planner.quoteCapacity(spec.build(), nowMillis).getCapacityWatts() / 3);
         applyEntry(createEntry().setEventSpec(spec));
-        int selectedCount = applyEntry(createEntry()
-                        .setRound(planner.planRound(state.findEvent(eventId).orElseThrow(), nowMillis, 1)))
-                .getAddedCount();
+        RegionEvent event = state.findEvent(eventId).orElseThrow();
+        RoundEntry round = RoundCompactor.compactRound(
+                event.createRoundBasis(state.getCandidateTable()), planner.planRound(event, nowMillis, 1));
+        int selectedCount = applyEntry(createEntry().setRound(round)).getAddedCount();
         applyEntry(createEntry().setEventSpec(spec.setRevision(2).setIsCancelled(true)));
         return selectedCount;
     }

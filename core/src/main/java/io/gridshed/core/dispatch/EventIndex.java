@@ -4,16 +4,16 @@ import com.google.common.collect.Lists;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.EventDesigns;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.selection.EventDesigns;
+import io.gridshed.core.selection.Holdout;
+import io.gridshed.core.selection.KeyedOrder;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -28,7 +28,6 @@ final class EventIndex {
 
     private final EventDesign design;
     private final Strata strata;
-    private final List<KeyedOrder> orders;
     private final Holdout holdout;
     private final OverlapIndex.FinishedOverlap finishedOverlap;
     /** The candidates in ascending order, or null if slots are device indexes. */
@@ -47,10 +46,7 @@ final class EventIndex {
     private int indexedChangeCount;
 
     EventIndex(EventDesign design, Strata strata, long creationLogIndex) {
-        this(design, strata, creationLogIndex, List.of());
-    }
 
-    private EventIndex(EventDesign design, Strata strata, long creationLogIndex, List<KeyedOrder> knownOrders) {
         this.creationLogIndex = creationLogIndex;
         this.design = design;
         this.strata = strata;
@@ -60,17 +56,12 @@ final class EventIndex {
         boolean isDense =
                 !candidates.isEmpty() && candidates.getCardinality() > candidates.last() / DENSE_SLOTS_PER_CANDIDATE;
         sparseCandidates = isDense ? null : candidates.toArray();
-        orders = IntStream.range(0, strata.getStratumCount())
-                .mapToObj(i -> i < knownOrders.size()
-                        ? knownOrders.get(i)
-                        : new KeyedOrder(strata.getMembers(i), design.getOrderKey(), i))
-                .toList();
     }
 
     /** Returns the index that results if a round commits {@code lateDesign}. It has taken in no change yet. */
     EventIndex appendStrata(EventDesign lateDesign) {
         EventDesign extended = EventDesigns.appendStrata(design, lateDesign, 0);
-        var index = new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex, orders);
+        var index = new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex);
         index.thermostatActivity = thermostatActivity;
         return index;
     }
@@ -153,8 +144,8 @@ final class EventIndex {
         return strata;
     }
 
-    KeyedOrder getOrder(int stratumIndex) {
-        return orders.get(stratumIndex);
+    KeyedOrder getOrder() {
+        return KeyedOrder.fromOrderKey(design.getOrderKey());
     }
 
     /** Returns the index in the event's changes of the last one that added or released a selected device. */

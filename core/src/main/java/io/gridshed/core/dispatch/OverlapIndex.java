@@ -5,6 +5,7 @@ import io.gridshed.core.dispatch.proto.HoldoutDesign;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.selection.Holdout;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,6 +163,6 @@ final class OverlapIndex {
         // An event that was running at an upgrade from format version 1 has no stored holdout.
         return design.hasHoldout()
                 ? Holdout.fromDesign(design)
-                : Holdout.drawHoldout(Strata.fromDesign(design), event.selectedDevices(), design.getOrderKey());
+                : HoldoutDraw.drawHoldout(Strata.fromDesign(design), event.selectedDevices(), design.getOrderKey());
     }
 }

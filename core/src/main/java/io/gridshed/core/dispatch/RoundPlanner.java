@@ -37,8 +37,7 @@ public final class RoundPlanner {
 
     /** Returns what the region could deliver for {@code spec} if it began now. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
-        DeviceReports reports = getReports(nowMillis);
-        CandidateSurvey survey = selector.getSurvey(spec, reports);
+        CandidateSurvey survey = selector.getSurvey(spec, nowMillis);
         Availability availability = selector.findAvailability(spec, survey, nowMillis);
         ResponseCurves curves = createCurves();
         SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
@@ -55,7 +54,7 @@ public final class RoundPlanner {
      * @return the number of eligible devices, reporting or not
      */
     public int refreshSurvey(long nowMillis) {
-        return selector.refreshSurvey(getReports(nowMillis)).scan().eligibleCount();
+        return selector.refreshSurvey(nowMillis).scan().eligibleCount();
     }
 
     /**
@@ -67,7 +66,7 @@ public final class RoundPlanner {
         EventSpec spec = event.getSpec();
         DeviceReports reports = getReports(nowMillis);
         boolean hasSelection = !event.selectedDevices().isEmpty();
-        RoundInputs inputs = hasSelection ? measureInputs(event, reports) : surveyInputs(spec, reports, orderKey);
+        RoundInputs inputs = hasSelection ? measureInputs(event, reports) : surveyInputs(spec, nowMillis, orderKey);
         long beginMillis =
                 CommandTimes.getPlannedBeginMillis(spec, inputs.learnedState().getLeadMillis());
         var control = new RoundControl(event, inputs, settings, nowMillis);
@@ -87,8 +86,8 @@ public final class RoundPlanner {
         return round.build();
     }
 
-    private RoundInputs surveyInputs(EventSpec spec, DeviceReports reports, long orderKey) {
-        DeviceSelector.Selection selection = selector.prepareFirstSelection(spec, reports, orderKey);
+    private RoundInputs surveyInputs(EventSpec spec, long nowMillis, long orderKey) {
+        DeviceSelector.Selection selection = selector.prepareFirstSelection(spec, nowMillis, orderKey);
         EventIndex index = selection.index();
         DevicePools pools = DevicePools.createInitialPools(index.getStrata(), selection.availability());
         ResponseCurves curves = createCurves();
@@ -110,7 +109,7 @@ public final class RoundPlanner {
     }
 
     private RoundInputs measureInputs(RegionEvent event, DeviceReports reports) {
-        DeviceSelector.Selection selection = selector.prepareLaterSelection(event, reports);
+        DeviceSelector.Selection selection = selector.prepareLaterSelection(event, reports.nowMillis());
         EventIndex index = selection.index();
         var sampler = new EventSampler(event, index, reports, settings);
         List<StratumSample> samples =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.selection.Holdout;
 import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -77,8 +78,7 @@ public final class Strata {
     }
 
     private void decodeSurvey(List<ByteString> encodedPlanes, int stratumCount, long timeMillis) {
-        List<RoaringBitmap> planes =
-                encodedPlanes.stream().map(Bitmaps::decodeBitmap).toList();
+        List<RoaringBitmap> planes = Bitmaps.decodeBitmaps(encodedPlanes);
         RoaringBitmap surveyed = RoaringBitmap.or(planes.iterator());
         candidates.or(surveyed);
         for (int code = 1; code <= stratumCount; code++) {

@@ -4,6 +4,7 @@ import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.selection.Presence;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,13 @@ final class SurveyCache {
 
     private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
+    private static final long REFRESH_INTERVAL_MILLIS = 10_000;
+
+    /** A survey is discarded once this share of the region's devices has begun or ceased to report. */
+    private static final double MAXIMUM_PRESENCE_CHANGE = 0.1;
+
     /** A waiver discards the entry, since it can end the rest of many devices at once. */
-    private record Entry(EventScope scope, long waivedCount, CandidateSurvey survey) {}
+    private record Entry(EventScope scope, long waivedCount, Presence presence, CandidateSurvey survey) {}
 
     private final RegionState state;
     private final OverlapIndex overlaps;
@@ -34,23 +40,33 @@ final class SurveyCache {
         this.overlaps = overlaps;
     }
 
-    CandidateSurvey getSurvey(DeviceReports reports, EventSpec spec) {
+    CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
         return Stream.of(regionEntry, scopedEntry, previewEntry)
                 .filter(Objects::nonNull)
-                .filter(entry -> entry.scope().equals(spec.getScope()) && isCurrent(entry, reports.nowMillis()))
+                .filter(entry -> entry.scope().equals(spec.getScope()) && isCurrent(entry, nowMillis))
                 .map(Entry::survey)
                 .findFirst()
-                .orElseGet(() -> refreshSurvey(reports, spec));
+                .orElseGet(() -> refreshSurvey(spec, nowMillis));
     }
 
-    CandidateSurvey refreshSurvey(DeviceReports reports, EventSpec spec) {
+    /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire. */
+    CandidateSurvey refreshRegionSurvey(long nowMillis) {
+        Entry entry = regionEntry;
+        return entry != null && isValid(entry, nowMillis, REFRESH_INTERVAL_MILLIS)
+                ? entry.survey()
+                : refreshSurvey(EventSpec.getDefaultInstance(), nowMillis);
+    }
+
+    private CandidateSurvey refreshSurvey(EventSpec spec, long nowMillis) {
+        Presence presence = state.getCandidateTable().presence();
         long holdoutKey = overlaps.getHoldoutKey();
         long waivedCount = overlaps.getWaivedCount();
-        CandidateScan scan = CandidateScan.scanScope(state, overlaps, reports, spec, new RoaringBitmap());
+        CandidateScan scan = CandidateScan.scanScope(state, overlaps, spec, new RoaringBitmap(), nowMillis);
         var entry = new Entry(
                 spec.getScope(),
                 waivedCount,
-                CandidateSurvey.takeSurvey(state, reports, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
+                presence,
+                CandidateSurvey.takeSurvey(state, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
         } else if (EventPriorities.isPreview(spec)) {
@@ -66,9 +82,18 @@ final class SurveyCache {
         long lifetimeMillis = Math.min(
                 MAXIMUM_LIFETIME_MILLIS,
                 survey.strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
+        return isValid(entry, nowMillis, lifetimeMillis);
+    }
+
+    private boolean isValid(Entry entry, long nowMillis, long lifetimeMillis) {
+        CandidateSurvey survey = entry.survey();
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
                 && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
-                && entry.waivedCount() == overlaps.getWaivedCount();
+                && entry.waivedCount() == overlaps.getWaivedCount()
+                && RoaringBitmap.xorCardinality(
+                                entry.presence().reportingDevices(),
+                                state.getCandidateTable().presence().reportingDevices())
+                        <= MAXIMUM_PRESENCE_CHANGE * state.getRegistry().getDeviceCount();
     }
 
     private static boolean isWholeRegion(EventSpec spec) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -35,6 +36,10 @@ public final class Bitmaps {
             }
         }
         return bitmap;
+    }
+
+    public static List<RoaringBitmap> decodeBitmaps(List<ByteString> encoded) {
+        return encoded.stream().map(Bitmaps::decodeBitmap).toList();
     }
 
     /** Returns a new bitmap of the elements that pass {@code filter}. */

@@ -21,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
-    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 2);
+    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 3);
 
     final DeviceTable devices = new DeviceTable();
     final DeviceRegistry registry = new DeviceTableView(() -> devices);
@@ -29,6 +29,7 @@ final class RegionData {
     final EventStore events = new EventStore(devices, shadows);
     final ProgramStore programs = new ProgramStore(devices);
     final RestrictionStore restrictions = new RestrictionStore(events);
+    final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();
     final FragmentAssembler fragments = new FragmentAssembler();
     final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
@@ -59,6 +60,7 @@ final class RegionData {
                 programs.captureParts(),
                 restrictions.captureParts(),
                 events.captureParts(),
+                candidates.captureParts(),
                 auditLog.captureParts(),
                 fragments.captureParts(),
                 ImmutableSortedSet.copyOf(revokedTokenIds).stream()
@@ -98,6 +100,7 @@ final class RegionData {
             case RESTRICTION -> restrictions.restoreRestriction(part.getRestriction());
             case REMOVED_RESTRICTION_ID -> restrictions.restoreRemoval(part.getRemovedRestrictionId());
             case EVENT -> events.putEvent(EventCodec.decodeEvent(part.getEvent()));
+            case CANDIDATE_TABLE -> candidates.restoreTable(part.getCandidateTable());
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
             case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());

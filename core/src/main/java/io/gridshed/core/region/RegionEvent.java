@@ -4,6 +4,9 @@ import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.EventDesigns;
+import io.gridshed.core.selection.RoundBasis;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -86,6 +89,16 @@ public record RegionEvent(
     /** Returns the number of applied rounds, which the next round names as its previous one. */
     public int getRoundNumber() {
         return rounds.size();
+    }
+
+    /** Returns what the event's next round is derived from, if it is compact. Only a round changes the result. */
+    public RoundBasis createRoundBasis(CandidateTable table) {
+        long lastRoundLogIndex =
+                rounds.isEmpty() ? 0 : rounds.getLast().change().logIndex();
+        RoaringBitmap assigned = assignedDevices.clone();
+        changes.subList(countUpTo(changes, AssignmentChange::logIndex, lastRoundLogIndex), changes.size())
+                .forEach(change -> assigned.or(change.releasedDevices()));
+        return new RoundBasis(table, design, selectedDevices, assigned);
     }
 
     /**

@@ -10,17 +10,20 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.MeteringKind;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The checks that an entry passes before it changes anything. Each throws {@link IllegalArgumentException} with the
@@ -101,7 +104,10 @@ public final class RegionInputs {
             case ROUND -> {
                 checkTime("not_before_millis", entry.getRound().getNotBeforeMillis());
                 checkActions(entry.getRound().getDefaultActions());
+                Bitmaps.decodeBitmap(entry.getRound().getAddedDevices());
+                Bitmaps.decodeBitmap(entry.getRound().getReleasedDevices());
             }
+            case PRESENCE -> checkPresence(entry.getPresence());
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
             case USAGE_WAIVER -> {
@@ -111,6 +117,17 @@ public final class RegionInputs {
             case ADVANCE_TIME, RESET_TIME, FRAGMENT -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
         }
+    }
+
+    private static void checkPresence(PresenceEntry entry) {
+        Bitmaps.decodeBitmaps(List.of(
+                entry.getReportingDevices(),
+                entry.getSilentDevices(),
+                entry.getDisqualifiedDevices(),
+                entry.getQualifiedDevices()));
+        entry.getPower()
+                .getCellsList()
+                .forEach(sums -> checkRange("cell", sums.getCell(), 0, SurveyCells.CELL_COUNT - 1));
     }
 
     private static void checkRegistryChange(RegistryChange change) {

@@ -7,6 +7,7 @@ import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.selection.CandidateTable;
 import java.util.List;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
@@ -56,6 +57,12 @@ public interface RegionState {
     default RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
         return filterEligibleDevices(spec, findDevicesInScope(spec.getScope(), new RoaringBitmap()), timeMillis);
     }
+
+    /** Returns the newest version of the table. */
+    CandidateTable getCandidateTable();
+
+    /** Returns how many devices of the table would change if their block were reindexed at {@code timeMillis}. */
+    int countStaleCandidates(int blockIndex, long timeMillis);
 
     /** Returns the program with this name, or one without limits if none is defined. */
     Program getProgram(String name);

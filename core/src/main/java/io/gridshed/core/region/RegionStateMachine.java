@@ -24,9 +24,9 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.selection.CandidateTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +41,7 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class RegionStateMachine implements RegionState {
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 2);
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 3);
 
     private volatile RegionData data = new RegionData();
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
@@ -209,6 +209,16 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
+    public CandidateTable getCandidateTable() {
+        return data.candidates.getTable();
+    }
+
+    @Override
+    public int countStaleCandidates(int blockIndex, long timeMillis) {
+        return new CandidateIndexer(data, blockIndex, timeMillis).countStaleDevices(getCandidateTable());
+    }
+
+    @Override
     public Program getProgram(String name) {
         return data.programs.getProgram(name);
     }
@@ -306,14 +316,11 @@ public final class RegionStateMachine implements RegionState {
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
         var context = new EntryContext(getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()));
-        RoundEntry round = entry.getRound();
-        RoaringBitmap additions;
-        RoaringBitmap releases;
+
         ControlEntry assembledEntry = null;
         try {
             RegionInputs.checkEntry(entry);
-            additions = Bitmaps.decodeBitmap(round.getAddedDevices());
-            releases = Bitmaps.decodeBitmap(round.getReleasedDevices());
+
             if (entry.hasFragment()) {
                 Optional<ByteString> content = data.fragments.addFragment(entry.getFragment(), context.timeMillis());
                 assembledEntry = content.isPresent() ? ControlEntry.parseFrom(content.get()) : null;
@@ -336,7 +343,8 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
-            case ROUND -> new RoundApplier(data, context, round).applyRound(additions, releases);
+            case ROUND -> new RoundApplier(data, context, entry.getRound()).applyRound();
+            case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {
                 advanceTime(context, entry.getAdvanceTime().getIsElapsedTimeInDoubt());

@@ -9,6 +9,9 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.EventDesigns;
+import io.gridshed.core.selection.RoundExpander;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +26,9 @@ final class RoundApplier {
 
     private final RegionData data;
     private final EntryContext context;
-    private final RoundEntry round;
+
+    /** Replaced by its expansion if it is compact. */
+    private RoundEntry round;
 
     RoundApplier(RegionData data, EntryContext context, RoundEntry round) {
         this.data = data;
@@ -31,7 +36,7 @@ final class RoundApplier {
         this.round = round;
     }
 
-    ControlResult applyRound(RoaringBitmap requestedAdditions, RoaringBitmap requestedReleases) {
+    ControlResult applyRound() {
         TrackedEvent tracked = data.events.findEvent(round.getEventId()).orElse(null);
         if (tracked == null) {
             return context.createRejection(
@@ -41,6 +46,23 @@ final class RoundApplier {
         if (rejection.isPresent()) {
             return rejection.get();
         }
+        if (round.hasDerivation()) {
+            CandidateTable table = data.candidates
+                    .findTable(round.getDerivation().getTableLogIndex())
+                    .orElseThrow();
+            try {
+                round = RoundExpander.expandRound(tracked.event().createRoundBasis(table), round);
+            } catch (IllegalArgumentException exception) {
+                return createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()))
+                        .orElseThrow();
+            }
+        }
+        return changeAssignment(tracked);
+    }
+
+    private ControlResult changeAssignment(TrackedEvent tracked) {
+        RoaringBitmap requestedAdditions = Bitmaps.decodeBitmap(round.getAddedDevices());
+        RoaringBitmap requestedReleases = Bitmaps.decodeBitmap(round.getReleasedDevices());
         RegionEvent event = tracked.event();
         var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis(), round.getHasRestoreRules());
         RoaringBitmap released = RoaringBitmap.and(requestedReleases, event.assignedDevices());
@@ -93,6 +115,11 @@ final class RoundApplier {
         }
         if (round.hasLateDesign() && event.selectedDevices().isEmpty()) {
             return createRejection(Rejection.REJECTION_INVALID, "late_design is set, but no device was selected");
+        }
+        long tableLogIndex = round.getDerivation().getTableLogIndex();
+        if (round.hasDerivation() && data.candidates.findTable(tableLogIndex).isEmpty()) {
+            return createRejection(
+                    Rejection.REJECTION_STALE_CANDIDATE_TABLE, "table_log_index=" + tableLogIndex + " is not kept");
         }
         return Optional.empty();
     }
@@ -189,11 +216,7 @@ final class RoundApplier {
                 change,
                 changed.event().assignedDevices().getCardinality(),
                 round.getMeasurement());
-        EventDesign design =
-                round.hasDesign() ? round.getDesign() : tracked.event().design();
-        if (round.hasLateDesign()) {
-            design = EventDesigns.appendStrata(design, round.getLateDesign(), context.logIndex());
-        }
+        EventDesign design = EventDesigns.applyRound(tracked.event().design(), round, context.logIndex());
         return changed.withRound(appliedRound, design, round.getControllerState());
     }
 }

@@ -14,10 +14,12 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.selection.RoundCompactor;
 import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 
@@ -106,12 +108,27 @@ final class PlannerFixture {
     /** Returns the number of assigned devices after the round. */
     @CanIgnoreReturnValue
     int runRound(String eventId) {
-        applyRound(planRound(eventId));
+        applyRound(compactRound(planRound(eventId)));
         return getEvent(eventId).assignedDevices().getCardinality();
     }
 
     RoundEntry planRound(String eventId) {
+        commitPresence();
         return planner.planRound(getEvent(eventId), nowMillis, random.nextLong());
+    }
+
+    void commitPresence() {
+        new PresencePlanner(state, new ObservedPresence(state, observations, DispatchSettings.DEFAULT))
+                .commitAllChanges(nowMillis, this::applyPresence);
+    }
+
+    void applyPresence(PresenceEntry entry) {
+        applyEntry(createEntry().setPresence(entry));
+    }
+
+    RoundEntry compactRound(RoundEntry planned) {
+        return RoundCompactor.compactRound(
+                getEvent(planned.getEventId()).createRoundBasis(state.getCandidateTable()), planned);
     }
 
     void applyRound(RoundEntry round) {
@@ -124,6 +141,7 @@ final class PlannerFixture {
     }
 
     CapacityQuote quoteCapacity(EventSpec.Builder spec) {
+        commitPresence();
         return planner.quoteCapacity(spec.build(), nowMillis);
     }
 

@@ -4,7 +4,6 @@ import static io.gridshed.core.dispatch.PlannerFixture.RATED_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
@@ -15,9 +14,7 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +45,8 @@ class SelectionTest {
 
         assertThat(region.dispatchEvent(region.createSpec("E1", ALL_DEVICES, priority)))
                 .isEqualTo(deviceCount - expectedControlCount);
-        assertThat(getUsedHoldoutCount("E1")).isEqualTo(Holdout.getMinimumCount(deviceCount) - expectedControlCount);
+        assertThat(getUsedHoldoutCount("E1"))
+                .isEqualTo(HoldoutDraw.getMinimumCount(deviceCount) - expectedControlCount);
     }
 
     @Test
@@ -288,26 +286,6 @@ class SelectionTest {
 
         region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
         assertThat(region.state.findDevicesInScope(scope, new RoaringBitmap())).containsExactly(0, 1, 3);
-    }
-
-    @Test
-    void newOrChangedEmergencyPreemptsThePass() {
-        connectDevices(300, 3);
-        for (int feeder = 0; feeder < 3; feeder++) {
-            region.dispatchEvent(createFeederSpec("f" + feeder, feeder, 10, 100));
-        }
-        region.advanceRound(300);
-        var pass = new RoundPass(region.state, DispatchSettings.DEFAULT);
-        Supplier<String> takeEventId = () -> pass.takeNextEvent(region.nowMillis)
-                .map(RegionEvent::getEventId)
-                .orElse("");
-        assertThat(takeEventId.get()).isEqualTo("f0");
-
-        EventSpec.Builder emergency = region.createSpec("emergency", 10, EMERGENCY);
-        region.deliverSpec(emergency);
-        assertThat(Stream.generate(takeEventId).limit(2)).containsExactly("emergency", "f1");
-        region.deliverSpec(emergency.setRevision(2));
-        assertThat(Stream.generate(takeEventId).limit(3)).containsExactly("emergency", "f2", "");
     }
 
     private void connectDevices(int deviceCount, int feederCount) {

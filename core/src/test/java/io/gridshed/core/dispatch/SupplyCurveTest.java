@@ -28,7 +28,9 @@ class SupplyCurveTest {
     @Test
     void keepsHoldoutWhateverTheTarget() {
         assertThat(curve.allocateWatts(1e12).unusedCounts()).containsExactly(9800, 9800, 9800);
-        assertThat(List.of(1, 10, 1000, 100_000)).map(Holdout::getMinimumCount).containsExactly(0, 5, 150, 2000);
+        assertThat(List.of(1, 10, 1000, 100_000))
+                .map(HoldoutDraw::getMinimumCount)
+                .containsExactly(0, 5, 150, 2000);
     }
 
     @Test

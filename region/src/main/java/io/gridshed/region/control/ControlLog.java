@@ -14,6 +14,7 @@ import io.gridshed.core.region.proto.EntryFragment;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ResetTimeEntry;
@@ -102,6 +103,11 @@ public final class ControlLog implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return appendEntry(entry -> entry.setRound(round));
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendPresence(PresenceEntry presence) {
+        return appendEntry(entry -> entry.setPresence(presence));
     }
 
     @Override

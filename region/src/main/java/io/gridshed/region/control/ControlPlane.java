@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -19,4 +20,7 @@ public interface ControlPlane extends ControlReplica {
 
     /** Commits a waiver, and completes once {@link #getState} shows it. Repeating one changes nothing. */
     CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver);
+
+    /** Commits the next version of the candidate table, and completes once {@link #getState} shows it. */
+    CompletableFuture<ControlResult> appendPresence(PresenceEntry presence);
 }

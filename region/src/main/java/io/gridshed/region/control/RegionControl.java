@@ -5,6 +5,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.replication.LogUnavailableException;
@@ -133,6 +134,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return control.appendRound(round);
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendPresence(PresenceEntry presence) {
+        return control.appendPresence(presence);
     }
 
     @Override

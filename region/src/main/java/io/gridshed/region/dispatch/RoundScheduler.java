@@ -2,18 +2,16 @@ package io.gridshed.region.dispatch;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
-import io.gridshed.core.dispatch.RoundPass;
+import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.RoundPlanner;
+import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
-import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
@@ -21,19 +19,12 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.Signal;
 import io.gridshed.server.task.TaskRunner;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +39,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final String ROUNDS_TASK = "dispatch-rounds";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration SURVEY_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WAIVER_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
@@ -61,12 +51,15 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private final DispatchSettings settings;
     private final RoundPlanner planner;
     private final Timer planningTimer;
-    private final Counter failedRoundCounter;
+    private final DispatchLog log;
+    private final PresenceCommitter presence;
     private final NodeRuntime runtime;
     private final TaskRunner tasks;
     private final Signal eventChanges;
-    private final Signal emergencyChanges;
-    private final Map<String, Lock> locksByEventId = new ConcurrentHashMap<>();
+    private final RoundQueue queue = new RoundQueue();
+
+    /** The events whose last round threw an exception less than {@link #FAILURE_BACKOFF} ago. */
+    private final Set<String> failedEventIds = ConcurrentHashMap.newKeySet();
 
     private int warmedDeviceCount;
 
@@ -79,7 +72,6 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         this.runtime = runtime;
         tasks = new TaskRunner(runtime, metrics);
         eventChanges = new Signal(runtime.getWaiter());
-        emergencyChanges = new Signal(runtime.getWaiter());
         this.control = control;
         this.observations = observations;
         this.settings = settings;
@@ -87,9 +79,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         planningTimer = Timer.builder("gridshed.dispatch.planning")
                 .description("Time to plan one round")
                 .register(metrics);
-        failedRoundCounter = Counter.builder("gridshed.dispatch.failed.rounds")
-                .description("Rounds that were rejected or not committed in time")
-                .register(metrics);
+        log = new DispatchLog(control, runtime.getWaiter(), metrics);
+        presence = new PresenceCommitter(
+                control, new ObservedPresence(control.getState(), observations, settings), log, runtime.getWaiter());
     }
 
     public static RoundScheduler startScheduler(
@@ -110,10 +102,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         control.getState().addListener(new RegionListener() {
             @Override
             public void handleEventChange(RegionEvent event) {
-                if (RoundPass.isChangedEmergency(event)) {
-                    scheduler.emergencyChanges.notifyWaiter();
+                if (RoundQueue.isChanged(event)) {
+                    scheduler.eventChanges.notifyWaiter();
                 }
-                scheduler.eventChanges.notifyWaiter();
                 LOG.debug(
                         "stage=applied event_id={} revision={} round={}",
                         event.getEventId(),
@@ -121,9 +112,9 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                         event.getRoundNumber());
             }
         });
-        scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::runDueRounds);
-        scheduler.tasks.repeatTask("dispatch-emergencies", Duration.ZERO, scheduler::runEmergencyRounds);
-        scheduler.tasks.repeatTask("dispatch-survey", SURVEY_INTERVAL, scheduler::refreshSurvey);
+        scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::requestDueRounds);
+        scheduler.tasks.repeatTask("dispatch-presence", scheduler.presence::getPollInterval, scheduler::commitPresence);
+        scheduler.tasks.repeatTask("dispatch-survey", SURVEY_CHECK_INTERVAL, scheduler::refreshSurvey);
         scheduler.tasks.repeatTask("dispatch-waivers", WAIVER_INTERVAL, scheduler::commitWaivers);
         return scheduler;
     }
@@ -138,37 +129,35 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         tasks.close();
     }
 
-    private void runDueRounds() throws InterruptedException {
+    private void requestDueRounds() throws InterruptedException {
         boolean hasRunningEvent = control.getState().getEvents().stream().anyMatch(RegionEvent::isRunning);
         eventChanges.awaitNotification(hasRunningEvent ? POLL_INTERVAL : IDLE_POLL_INTERVAL);
-        if (!runPass(new RoundPass(control.getState(), settings))) {
-            eventChanges.awaitNotification(FAILURE_BACKOFF);
+        if (canDispatch()) {
+            long nowMillis = control.getRegionTimeMillis();
+            control.getState().getEvents().stream()
+                    .filter(event -> RoundSchedule.isRoundDue(event, nowMillis, settings)
+                            && !failedEventIds.contains(event.getEventId()))
+                    .forEach(event -> queue.requestRound(event, nowMillis));
+            startRounds();
         }
     }
 
-    /**
-     * Gives a new or changed emergency its round beside the one in progress. The other pass then takes that emergency
-     * too, and so pauses at its lock. It also repeats a round that fails here.
-     */
-    private void runEmergencyRounds() throws InterruptedException {
-        if (emergencyChanges.awaitNotification(SURVEY_INTERVAL)) {
-            var _ = runPass(new RoundPass(control.getState(), settings, RoundPass::isChangedEmergency));
+    private void startRounds() {
+        for (Optional<String> next = queue.startNextRound(); next.isPresent(); next = queue.startNextRound()) {
+            String eventId = next.get();
+            tasks.startTask(ROUNDS_TASK, () -> runQueuedRound(eventId));
         }
     }
 
-    /** Returns false if a round has thrown an exception. */
-    private boolean runPass(RoundPass pass) {
-        boolean hasFailed = false;
-        while (canDispatch()) {
-            Optional<RegionEvent> event = pass.takeNextEvent(control.getRegionTimeMillis());
-            if (event.isEmpty()) {
-                break;
-            }
-            // A failure leaves the assignment as it is, and must not delay the rounds of other events.
-            hasFailed |= !tasks.runGuarded(
-                    ROUNDS_TASK, () -> runRoundIfDue(event.get().getEventId()));
+    /** A failure leaves the assignment as it is, and must not delay the rounds of other events. */
+    private void runQueuedRound(String eventId) throws InterruptedException {
+        boolean hasFailed = !tasks.runGuarded(ROUNDS_TASK, () -> runRoundIfDue(eventId)) && failedEventIds.add(eventId);
+        queue.finishRound(eventId);
+        startRounds();
+        if (hasFailed) {
+            runtime.getWaiter().sleepFor(FAILURE_BACKOFF);
+            failedEventIds.remove(eventId);
         }
-        return !hasFailed;
     }
 
     private boolean canDispatch() {
@@ -178,41 +167,20 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     }
 
     private void runRoundIfDue(String eventId) throws InterruptedException {
-        Lock lock = locksByEventId.computeIfAbsent(eventId, _ -> new ReentrantLock());
-        lock.lockInterruptibly();
-        try {
-            long nowMillis = control.getRegionTimeMillis();
-            RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
-            if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
-                commitRound(planningTimer.record(() ->
-                        planner.planRound(event, nowMillis, runtime.getRandom().nextLong())));
-            }
-        } finally {
-            lock.unlock();
+        long nowMillis = control.getRegionTimeMillis();
+        RegionEvent event = control.getState().findEvent(eventId).orElseThrow();
+        if (canDispatch() && RoundSchedule.isRoundDue(event, nowMillis, settings)) {
+            log.commitRound(
+                    event,
+                    planningTimer.record(() -> planner.planRound(
+                            event, nowMillis, runtime.getRandom().nextLong())));
         }
     }
 
-    private void commitRound(RoundEntry round) throws InterruptedException {
-        int roundNumber = round.getPreviousRoundNumber() + 1;
-        LOG.debug(
-                "stage=planned event_id={} round={} byte_count={}",
-                round.getEventId(),
-                roundNumber,
-                round.getSerializedSize());
-        try {
-            ControlResult result = awaitAppend(control.appendRound(round));
-            if (result.getRejection() == Rejection.REJECTION_NONE) {
-                return;
-            }
-            LOG.info("{}", result.getDetail());
-        } catch (ExecutionException | TimeoutException exception) {
-            LOG.warn(
-                    "event_id={} round={} has an unknown outcome: {}",
-                    round.getEventId(),
-                    roundNumber,
-                    exception.toString());
+    private void commitPresence() throws InterruptedException {
+        if (canDispatch()) {
+            presence.commitDueChanges();
         }
-        failedRoundCounter.increment();
     }
 
     private void commitWaivers() throws InterruptedException {
@@ -221,24 +189,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         }
         for (UsageWaiverEntry waiver :
                 UsageWaivers.planWaivers(control.getState(), observations, control::getRegionTimeMillis)) {
-            try {
-                int waivedCount = awaitAppend(control.appendUsageWaiver(waiver)).getUpdatedCount();
-                LOG.debug("event_id={} waived_count={}", waiver.getEventId(), waivedCount);
-            } catch (ExecutionException | TimeoutException exception) {
-                LOG.warn(
-                        "A usage waiver of event_id={} has an unknown outcome: {}",
-                        waiver.getEventId(),
-                        exception.toString());
-            }
+            log.commitWaiver(waiver);
         }
-    }
-
-    private ControlResult awaitAppend(CompletableFuture<ControlResult> append)
-            throws InterruptedException, ExecutionException, TimeoutException {
-        var completion = new Signal(runtime.getWaiter());
-        var _ = append.whenComplete((_, _) -> completion.notifyWaiter());
-        completion.awaitNotification(APPEND_TIMEOUT);
-        return append.get(0, TimeUnit.NANOSECONDS);
     }
 
     private void refreshSurvey() throws InterruptedException {

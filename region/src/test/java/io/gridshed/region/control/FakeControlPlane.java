@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
@@ -57,6 +58,11 @@ public abstract class FakeControlPlane implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return CompletableFuture.completedFuture(applyNextEntry(createEntry().setRound(round)));
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendPresence(PresenceEntry presence) {
+        return CompletableFuture.completedFuture(applyNextEntry(createEntry().setPresence(presence)));
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.ObservedPresence;
+import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.RegionEvent;
@@ -201,6 +203,12 @@ class RoundSchedulerTest {
         for (int i = 0; i < deviceCount; i++) {
             observations.recordMeasurement(i, PowerMeasurement.packMeasurement(control.nowMillis, 1000, false), 1);
         }
+        new PresencePlanner(
+                        control.getState(),
+                        new ObservedPresence(control.getState(), observations, DispatchSettings.DEFAULT))
+                .commitAllChanges(
+                        control.nowMillis,
+                        entry -> control.applyEntry(control.createEntry().setPresence(entry)));
     }
 
     private RegionEvent getEvent() {

@@ -30,6 +30,7 @@ record ControlLogObserver(String region, RunObserver observer) {
             case REJECTION_EVENT_NOT_RUNNING -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_CANCEL_OR_END);
             case REJECTION_STALE_REVISION -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_AMEND);
             case REJECTION_STALE_ROUND -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_OTHER_ROUND);
+            case REJECTION_STALE_CANDIDATE_TABLE -> {}
             case REJECTION_NONE -> {
                 int requestedCount =
                         Bitmaps.decodeBitmap(round.getAddedDevices()).getCardinality();

@@ -68,6 +68,7 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
         var loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, seed);
         LoopRegion region = Iterables.getOnlyElement(loop.regions.values());
         loop.runUntil(30);
+        region.commitPresence();
         double capacityWatts = region.planner
                 .quoteCapacity(loop.createSpec("quote", 1, 30, END_SECONDS).build(), loop.getNowMillis())
                 .getCapacityWatts();

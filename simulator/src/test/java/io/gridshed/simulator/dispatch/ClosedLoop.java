@@ -70,6 +70,7 @@ final class ClosedLoop {
     }
 
     Map<String, CapacityQuote> quoteCapacity(EventSpec spec) {
+        regions.values().forEach(LoopRegion::commitPresence);
         return new TreeMap<>(
                 Maps.transformValues(regions, region -> region.planner.quoteCapacity(spec, getNowMillis())));
     }

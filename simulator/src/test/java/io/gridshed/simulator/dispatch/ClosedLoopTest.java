@@ -365,7 +365,7 @@ class ClosedLoopTest {
         regions.submitEvent(regions.createSpec("E1", 1.5 * TARGET_WATTS, 30, 630));
         regions.runUntil(60);
         LoopRegion east = regions.regions.get("east");
-        for (int deviceIndex = 0; deviceIndex < east.devices.size() * 0.55; deviceIndex++) {
+        for (int deviceIndex = 0; deviceIndex < east.devices.size() * 0.65; deviceIndex++) {
             east.setOptOut(deviceIndex, true);
         }
         regions.runUntil(241);

@@ -3,6 +3,7 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.RegionEvent;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Judges the controller by the true shed of appliances that respond late and meter badly. Every run is deterministic.
@@ -152,8 +154,13 @@ class FieldControlTest {
                 .containsExactly(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT, DispatchAlarm.DISPATCH_ALARM_OFF_TARGET);
         assertThat(limited.getCommandedWatts()).isCloseTo(2 * TARGET_WATTS, withinPercentage(5));
         assertThat(limited.getShortfallWatts()).isCloseTo(TARGET_WATTS, withinPercentage(10));
-        assertThat(limitedCount)
-                .isCloseTo(2 * getEvent(loop).rounds().getFirst().assignedCount(), withinPercentage(20));
+        RegionEvent event = getEvent(loop);
+        assertThat(sumControllableWatts(event, event.assignedDevices()))
+                .isCloseTo(
+                        2
+                                * sumControllableWatts(
+                                        event, event.changes().getFirst().addedDevices()),
+                        withinPercentage(20));
 
         loop.amendCommandLimit("E1", 300);
         loop.runUntil(930);
@@ -276,6 +283,14 @@ class FieldControlTest {
         ClosedLoop loop = createLoop(variant);
         loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
         return loop;
+    }
+
+    private static double sumControllableWatts(RegionEvent event, RoaringBitmap devices) {
+        Strata strata = Strata.fromDesign(event.design());
+        return IntStream.range(0, strata.getStratumCount())
+                .mapToDouble(i -> RoaringBitmap.andCardinality(devices, strata.getMembers(i))
+                        * event.design().getStrata(i).getControllableWatts())
+                .sum();
     }
 
     private static RegionEvent getEvent(ClosedLoop loop) {

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.ObservedPresence;
+import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
@@ -23,6 +25,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.random.RandomStream;
@@ -100,11 +103,19 @@ final class LoopRegion {
     }
 
     void deliverSpec(EventSpec spec) {
+        commitPresence();
         applyEntry(createEntry().setEventSpec(spec));
     }
 
-    void applyRound(RoundEntry round) {
-        applyEntry(createEntry().setRound(round));
+    void applyRound(RoundEntry planned) {
+        applyEntry(createEntry()
+                .setRound(RoundCompactor.compactRound(
+                        getEvent(planned.getEventId()).createRoundBasis(state.getCandidateTable()), planned)));
+    }
+
+    void commitPresence() {
+        new PresencePlanner(state, new ObservedPresence(state, observations, settings))
+                .commitAllChanges(nowMillis, entry -> applyEntry(createEntry().setPresence(entry)));
     }
 
     void commitWaivers() {
@@ -186,6 +197,7 @@ final class LoopRegion {
         for (RegionEvent listed : state.getEvents()) {
             RegionEvent event = getEvent(listed.getEventId());
             if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
+                commitPresence();
                 applyRound(planner.planRound(event, nowMillis, random.nextLong()));
             }
         }

@@ -1,13 +1,20 @@
-package io.gridshed.core.region;
+package io.gridshed.core.selection;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
+import io.gridshed.core.region.proto.RoundEntryOrBuilder;
 import java.util.List;
 
 /** Adds late strata to an event's design, and removes them again for a view of the past. */
 public final class EventDesigns {
     private EventDesigns() {}
+
+    /** Returns the design of an event after {@code round}, which is logged at {@code logIndex}. */
+    public static EventDesign applyRound(EventDesign previous, RoundEntryOrBuilder round, long logIndex) {
+        EventDesign design = round.hasDesign() ? round.getDesign() : previous;
+        return round.hasLateDesign() ? appendStrata(design, round.getLateDesign(), logIndex) : design;
+    }
 
     /** Returns {@code design} followed by the strata of {@code lateDesign}, which the entry at {@code logIndex} adds. */
     public static EventDesign appendStrata(EventDesign design, EventDesign lateDesign, long logIndex) {
@@ -23,7 +30,7 @@ public final class EventDesigns {
     }
 
     /** Returns {@code design} without the strata that were added after {@code controlIndex}. */
-    static EventDesign getAsOf(EventDesign design, long controlIndex) {
+    public static EventDesign getAsOf(EventDesign design, long controlIndex) {
         List<LateSurvey> surveys = design.getLateSurveysList();
         int surveyCount = Iterables.indexOf(surveys, survey -> survey.getLogIndex() > controlIndex);
         return surveyCount < 0

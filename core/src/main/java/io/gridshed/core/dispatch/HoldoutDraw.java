@@ -1,0 +1,60 @@
+package io.gridshed.core.dispatch;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.core.selection.Holdout;
+import io.gridshed.core.selection.KeyedOrder;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Draws the {@link Holdout} of a survey.
+ *
+ * <p>Each stratum holds out its unused members with the lowest keyed hash. Overlapping events use one key, so the smaller
+ * holdout is nearly a subset of the larger, and their union does not grow with the number of events.
+ */
+final class HoldoutDraw {
+
+    private static final double MINIMUM_FRACTION = 0.02;
+    private static final int MINIMUM_COUNT = 150;
+    private static final double EMERGENCY_FRACTION = 0.005;
+    private static final int EMERGENCY_COUNT = 30;
+    private static final double MAXIMUM_EMERGENCY_FRACTION = 0.1;
+    /** The variance of a stratum cannot be estimated from fewer controls. */
+    private static final int EMERGENCY_STRATUM_COUNT = 2;
+
+    private HoldoutDraw() {}
+
+    /** Draws the holdout of each stratum from its members that are not {@code used}. */
+    static Holdout drawHoldout(Strata strata, RoaringBitmap used, long key) {
+        Multiset<DeviceType> typeCounts = EnumMultiset.create(DeviceType.class);
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
+        }
+        var order = new KeyedOrder(key);
+        var minimumDevices = new ArrayList<RoaringBitmap>();
+        var emergencyDevices = new ArrayList<RoaringBitmap>();
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            int memberCount = strata.getMembers(i).getCardinality();
+            RoaringBitmap drawn =
+                    order.takeFirst(RoaringBitmap.andNot(strata.getMembers(i), used), getMinimumCount(memberCount));
+            minimumDevices.add(drawn);
+            emergencyDevices.add(
+                    order.takeFirst(drawn, getEmergencyCount(memberCount, typeCounts.count(strata.getDeviceType(i)))));
+        }
+        return new Holdout(RoaringBitmap.or(minimumDevices.iterator()), RoaringBitmap.or(emergencyDevices.iterator()));
+    }
+
+    /** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
+    static int getMinimumCount(int memberCount) {
+        return Math.max((int) Math.round(MINIMUM_FRACTION * memberCount), Math.min(MINIMUM_COUNT, memberCount / 2));
+    }
+
+    /** Returns a stratum's proportional share of the controls that an emergency leaves to its device type. */
+    private static int getEmergencyCount(int memberCount, int typeCount) {
+        long typeHoldoutCount = Math.min(Math.max(Math.round(EMERGENCY_FRACTION * typeCount), EMERGENCY_COUNT), (long)
+                (MAXIMUM_EMERGENCY_FRACTION * typeCount));
+        return (int) Math.max(EMERGENCY_STRATUM_COUNT, Math.ceilDiv(typeHoldoutCount * memberCount, typeCount));
+    }
+}

@@ -1,0 +1,63 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.dispatch.proto.CellPower;
+import io.gridshed.core.dispatch.proto.PowerProfile;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.selection.SurveyCells;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Sums the reported power of devices, or the profiles of other nodes, into a {@link PowerProfile}. Not thread-safe. */
+public final class PowerProfiler {
+    private final DeviceRegistry registry;
+    private final BitSet usedDevices;
+    private final CellPower.@Nullable Builder[] sumsByCell = new CellPower.Builder[SurveyCells.CELL_COUNT];
+
+    public PowerProfiler(RegionState state) {
+        registry = state.getRegistry();
+        usedDevices = BitSetUtil.bitsetOf(RoaringBitmap.or(state.getEvents().stream()
+                .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .map(event -> RoaringBitmap.andNot(
+                        event.selectedDevices(),
+                        state.getUsage(event.getEventId()).waivedDevices()))
+                .iterator()));
+    }
+
+    /** Ignores a device that an unfinished event has used, since its power says nothing about the others'. */
+    public void addDevice(int deviceIndex, int powerWatts) {
+        if (!usedDevices.get(deviceIndex)) {
+            int ratedWatts = registry.getRatedWatts(deviceIndex);
+            addSums(
+                    SurveyCells.clearUsageLevel(SurveyCells.findCell(registry, deviceIndex, 0)),
+                    ratedWatts,
+                    DeviceReports.getControllableWatts(registry.getDeviceType(deviceIndex), ratedWatts, powerWatts));
+        }
+    }
+
+    public void addProfile(PowerProfile profile) {
+        profile.getCellsList()
+                .forEach(sums -> addSums(sums.getCell(), sums.getRatedWatts(), sums.getControllableWatts()));
+    }
+
+    public PowerProfile toProfile() {
+        var profile = PowerProfile.newBuilder();
+        Arrays.stream(sumsByCell).filter(Objects::nonNull).forEach(profile::addCells);
+        return profile.build();
+    }
+
+    private void addSums(int cell, long ratedWatts, long controllableWatts) {
+        CellPower.Builder sums = sumsByCell[cell];
+        if (sums == null) {
+            sums = CellPower.newBuilder().setCell(cell);
+            sumsByCell[cell] = sums;
+        }
+        sums.setRatedWatts(sums.getRatedWatts() + ratedWatts)
+                .setControllableWatts(sums.getControllableWatts() + controllableWatts);
+    }
+}

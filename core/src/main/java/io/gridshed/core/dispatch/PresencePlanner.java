@@ -1,0 +1,130 @@
+package io.gridshed.core.dispatch;
+
+import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
+
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.PresenceEntry;
+import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.Presence;
+import io.gridshed.core.selection.PresenceSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Plans the entries that keep the {@link CandidateTable} close to the devices' reports, the registry and the events. Each
+ * is bounded in bytes and in the time to apply it, so that a round waits little behind one. Not thread-safe.
+ */
+public final class PresencePlanner {
+    /** An entry ends with the block at which its bitmaps reach this size. */
+    static final int ENTRY_BYTES = 64 * 1024;
+
+    private static final int MAX_REINDEXED_BLOCK_COUNT = 4;
+
+    /** Correcting this many devices of a block in a round costs less than reindexing it on every node. */
+    private static final int TOLERATED_STALE_COUNT = 16;
+
+    private static final int URGENT_STALE_COUNT = MAX_REINDEXED_BLOCK_COUNT * BLOCK_SIZE / 50;
+
+    /** Smaller changes than these shares wait for {@link #COMMIT_INTERVAL_MILLIS}. */
+    private static final double PROMPT_DEVICE_FRACTION = 0.001;
+
+    private static final double PROMPT_POWER_FRACTION = 0.02;
+    private static final long COMMIT_INTERVAL_MILLIS = 5000;
+
+    private final RegionState state;
+    private final PresenceSource source;
+    private long lastPlanMillis;
+    private int nextBlockIndex;
+    private int staleCount;
+
+    public PresencePlanner(RegionState state, PresenceSource source) {
+        this.state = state;
+        this.source = source;
+    }
+
+    /** Commits every change of presence, and reindexes the stale blocks, through {@code commitEntry}. */
+    public void commitAllChanges(long nowMillis, Consumer<PresenceEntry> commitEntry) {
+        lastPlanMillis = 0;
+        planPresenceChanges(nowMillis).forEach(commitEntry);
+        for (int checkedCount = 0; checkedCount < getBlockCount(); checkedCount += MAX_REINDEXED_BLOCK_COUNT) {
+            planReindexing(nowMillis).ifPresent(commitEntry);
+        }
+    }
+
+    /** Returns the entries that make the committed presence equal to the source's, or none if that is not yet due. */
+    public List<PresenceEntry> planPresenceChanges(long nowMillis) {
+        Presence observed = source.findPresence(nowMillis).orElse(null);
+        Presence committed = state.getCandidateTable().presence();
+        if (observed == null || observed.equals(committed)) {
+            return List.of();
+        }
+        List<RoaringBitmap> changes = List.of(
+                RoaringBitmap.andNot(observed.reportingDevices(), committed.reportingDevices()),
+                RoaringBitmap.andNot(committed.reportingDevices(), observed.reportingDevices()),
+                RoaringBitmap.andNot(observed.disqualifiedDevices(), committed.disqualifiedDevices()),
+                RoaringBitmap.andNot(committed.disqualifiedDevices(), observed.disqualifiedDevices()));
+        RoaringBitmap changed = RoaringBitmap.or(changes.iterator());
+        boolean isDue = Math.abs(nowMillis - lastPlanMillis) >= COMMIT_INTERVAL_MILLIS
+                || changed.getCardinality()
+                        > PROMPT_DEVICE_FRACTION * committed.reportingDevices().getCardinality()
+                || new PowerRatios(observed.power())
+                        .differsFrom(new PowerRatios(committed.power()), PROMPT_POWER_FRACTION);
+        if (!isDue) {
+            return List.of();
+        }
+        lastPlanMillis = nowMillis;
+        List<PresenceEntry> entries = splitChanges(changes, changed.isEmpty() ? 0 : changed.last());
+        // The power comes first, so that no device is a candidate without it.
+        entries.set(0, entries.getFirst().toBuilder().setPower(observed.power()).build());
+        return entries;
+    }
+
+    /** Compares the next few blocks of the table with the state, and returns an entry that reindexes the stale ones. */
+    public Optional<PresenceEntry> planReindexing(long nowMillis) {
+        var entry = PresenceEntry.newBuilder();
+        int blockCount = getBlockCount();
+        staleCount = 0;
+        for (int i = 0; i < Math.min(blockCount, MAX_REINDEXED_BLOCK_COUNT); i++) {
+            int blockIndex = nextBlockIndex % blockCount;
+            nextBlockIndex = blockIndex + 1;
+            int blockStaleCount = state.countStaleCandidates(blockIndex, nowMillis);
+            staleCount += blockStaleCount;
+            if (blockStaleCount > TOLERATED_STALE_COUNT) {
+                entry.addReindexedBlocks(blockIndex);
+            }
+        }
+        return entry.getReindexedBlocksCount() == 0 ? Optional.empty() : Optional.of(entry.build());
+    }
+
+    /** Returns whether the last {@link #planReindexing} found a change so large that the next blocks should follow at once. */
+    public boolean isReindexingUrgent() {
+        return staleCount > URGENT_STALE_COUNT;
+    }
+
+    private int getBlockCount() {
+        return Math.ceilDiv(state.getRegistry().getDeviceCount(), BLOCK_SIZE);
+    }
+
+    /** Returns at least one entry. */
+    private static List<PresenceEntry> splitChanges(List<RoaringBitmap> changes, int lastDeviceIndex) {
+        var entries = new ArrayList<PresenceEntry>();
+        long startIndex = 0;
+        for (long endIndex = BLOCK_SIZE; startIndex <= lastDeviceIndex; endIndex += BLOCK_SIZE) {
+            PresenceEntry entry = PresenceEntry.newBuilder()
+                    .setReportingDevices(Bitmaps.encodeBitmap(changes.get(0).selectRange(startIndex, endIndex)))
+                    .setSilentDevices(Bitmaps.encodeBitmap(changes.get(1).selectRange(startIndex, endIndex)))
+                    .setDisqualifiedDevices(Bitmaps.encodeBitmap(changes.get(2).selectRange(startIndex, endIndex)))
+                    .setQualifiedDevices(Bitmaps.encodeBitmap(changes.get(3).selectRange(startIndex, endIndex)))
+                    .build();
+            if (entry.getSerializedSize() >= ENTRY_BYTES || endIndex > lastDeviceIndex) {
+                entries.add(entry);
+                startIndex = endIndex;
+            }
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,111 @@
+package io.gridshed.core.region;
+
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.StoredCandidateTable;
+import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.DeviceSets;
+import io.gridshed.core.selection.Presence;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The two newest versions of the {@link CandidateTable}. The older one serves a round that a presence entry overtook on
+ * the way to the log.
+ *
+ * <p>The apply thread writes; any thread may call {@link #getTable}.
+ */
+final class CandidateStore {
+    private volatile CandidateTable table = CandidateTable.EMPTY;
+    private CandidateTable previousTable = CandidateTable.EMPTY;
+
+    CandidateTable getTable() {
+        return table;
+    }
+
+    Optional<CandidateTable> findTable(long logIndex) {
+        return Stream.of(table, previousTable)
+                .filter(version -> version.logIndex() == logIndex)
+                .findFirst();
+    }
+
+    ControlResult applyPresence(RegionData data, EntryContext context, PresenceEntry entry) {
+        var cellBlocks = new ByteString[Math.ceilDiv(data.registry.getDeviceCount(), CandidateTable.BLOCK_SIZE)];
+        if (entry.getReindexedBlocksList().stream().anyMatch(index -> index < 0 || index >= cellBlocks.length)) {
+            return context.createRejection(
+                    Rejection.REJECTION_INVALID,
+                    "reindexed_blocks=" + entry.getReindexedBlocksList() + " exceeds blockCount=" + cellBlocks.length);
+        }
+        Arrays.setAll(cellBlocks, table::getCellBlock);
+        DeviceSets sets = table.sets();
+        for (int blockIndex : entry.getReindexedBlocksList()) {
+            var indexer = new CandidateIndexer(data, blockIndex, context.timeMillis());
+            cellBlocks[blockIndex] = indexer.getCells();
+            sets = sets.replaceRange(indexer.getRange(), indexer.getSets());
+        }
+        Presence known = table.presence();
+        var presence = new Presence(
+                changeSet(known.reportingDevices(), entry.getReportingDevices(), entry.getSilentDevices()),
+                changeSet(known.disqualifiedDevices(), entry.getDisqualifiedDevices(), entry.getQualifiedDevices()),
+                entry.hasPower() ? entry.getPower() : known.power());
+        addVersion(new CandidateTable(context.logIndex(), presence, sets, ImmutableList.copyOf(cellBlocks)));
+        return context.createResult().build();
+    }
+
+    /** Returns the versions that an entry has created, oldest first. */
+    Stream<SnapshotPart> captureParts() {
+        ImmutableList<CandidateTable> versions = ImmutableList.of(CandidateTable.EMPTY, previousTable, table);
+        return IntStream.range(1, versions.size())
+                .filter(i -> versions.get(i).logIndex() > 0)
+                .mapToObj(i -> encodeTable(versions.get(i), versions.get(i - 1)));
+    }
+
+    void restoreTable(StoredCandidateTable stored) {
+        addVersion(new CandidateTable(
+                stored.getLogIndex(),
+                new Presence(
+                        Bitmaps.decodeBitmap(stored.getReportingDevices()),
+                        Bitmaps.decodeBitmap(stored.getDisqualifiedDevices()),
+                        stored.getPower()),
+                DeviceSets.fromList(Bitmaps.decodeBitmaps(stored.getDeviceSetsList())),
+                IntStream.range(0, stored.getCellBlocksCount())
+                        .mapToObj(i ->
+                                stored.getCellBlocks(i).isEmpty() ? table.getCellBlock(i) : stored.getCellBlocks(i))
+                        .collect(toImmutableList())));
+    }
+
+    private void addVersion(CandidateTable version) {
+        previousTable = table;
+        table = version;
+    }
+
+    private static RoaringBitmap changeSet(RoaringBitmap devices, ByteString added, ByteString removed) {
+        RoaringBitmap changed = RoaringBitmap.or(devices, Bitmaps.decodeBitmap(added));
+        changed.andNot(Bitmaps.decodeBitmap(removed));
+        return changed;
+    }
+
+    private static SnapshotPart encodeTable(CandidateTable version, CandidateTable predecessor) {
+        var stored = StoredCandidateTable.newBuilder()
+                .setLogIndex(version.logIndex())
+                .setReportingDevices(Bitmaps.encodeBitmap(version.presence().reportingDevices()))
+                .setDisqualifiedDevices(Bitmaps.encodeBitmap(version.presence().disqualifiedDevices()))
+                .setPower(version.presence().power())
+                .addAllDeviceSets(Lists.transform(version.sets().toList(), Bitmaps::encodeBitmap));
+        for (int i = 0; i < version.cellBlocks().size(); i++) {
+            ByteString cells = version.getCellBlock(i);
+            stored.addCellBlocks(cells.equals(predecessor.getCellBlock(i)) ? ByteString.EMPTY : cells);
+        }
+        return SnapshotPart.newBuilder().setCandidateTable(stored).build();
+    }
+}

@@ -1,0 +1,107 @@
+package io.gridshed.core.selection;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.Derivation;
+import io.gridshed.core.region.proto.DevicePool;
+import io.gridshed.core.region.proto.OrderRange;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SurveyDerivation;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Restores the round that {@link RoundCompactor} was given. It is a pure function of the entry and its basis. */
+public final class RoundExpander {
+    private final RoundBasis basis;
+    private final Derivation derivation;
+    private final StratumCodes codes;
+    private final RoundChecksum checksum = new RoundChecksum();
+
+    private RoundExpander(RoundBasis basis, RoundEntry compact) {
+        this.basis = basis;
+        derivation = compact.getDerivation();
+        codes = basis.decodeStrata(compact.hasDesign());
+    }
+
+    /**
+     * Returns {@code compact} with every set listed.
+     *
+     * @throws IllegalArgumentException if the entry is malformed
+     * @throws IllegalStateException if this node derives other sets than the proposer did. It must stop: applying or
+     *     rejecting the round could both give a device's sequence number a second meaning.
+     */
+    public static RoundEntry expandRound(RoundBasis basis, RoundEntry compact) {
+        int hashVersion = compact.getDerivation().getHashVersion();
+        checkState(
+                hashVersion == KeyedOrder.HASH_VERSION,
+                "A round has hash_version=%s, but this release has version %s. Install the release that wrote it",
+                hashVersion,
+                KeyedOrder.HASH_VERSION);
+        return new RoundExpander(basis, compact).createEntry(compact);
+    }
+
+    private RoundEntry createEntry(RoundEntry compact) {
+        RoundEntry.Builder round = compact.toBuilder().clearDerivation();
+        if (compact.hasDesign()) {
+            round.setDesign(expandSurvey(compact.getDesign()));
+        } else if (compact.hasLateDesign()) {
+            round.setLateDesign(expandSurvey(compact.getLateDesign()));
+        }
+        EventDesign design = EventDesigns.applyRound(basis.design(), round, 0);
+        Holdout holdout = Holdout.fromDesign(design);
+        RoaringBitmap added = Bitmaps.decodeBitmap(compact.getAddedDevices());
+        RoaringBitmap released = Bitmaps.decodeBitmap(compact.getReleasedDevices());
+        for (OrderRange range : derivation.getRangesList()) {
+            RoaringBitmap devices = range.getPool() == DevicePool.DEVICE_POOL_ASSIGNED ? released : added;
+            devices.xor(codes.findBelow(
+                    basis.findPool(range.getPool(), codes.getCandidates(), holdout),
+                    KeyedOrder.fromOrderKey(design.getOrderKey()),
+                    range.getBoundariesList()));
+        }
+        int derivedChecksum = checksum.computeValue(added, released);
+        checkState(
+                derivedChecksum == derivation.getChecksum(),
+                "Round %s of event_id=%s has checksum=%s, but this node derives %s from table_log_index=%s. Its state"
+                        + " differs from the proposer's: see \"A node stops at a round's checksum\" in docs/runbooks.md",
+                compact.getPreviousRoundNumber() + 1,
+                compact.getEventId(),
+                derivation.getChecksum(),
+                derivedChecksum,
+                derivation.getTableLogIndex());
+        return round.setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setReleasedDevices(Bitmaps.encodeBitmap(released))
+                .build();
+    }
+
+    private EventDesign expandSurvey(EventDesign compact) {
+        SurveyDerivation description = derivation.getSurvey();
+        RoaringBitmap surveyed = description.hasListedCandidates()
+                ? Bitmaps.decodeBitmap(description.getListedCandidates())
+                : RoaringBitmap.xor(
+                        basis.findNewCandidates(codes), Bitmaps.decodeBitmap(description.getCandidateCorrections()));
+        List<RoaringBitmap> planes = StratumCodes.derivePlanes(basis.table(), compact.getStrataList(), surveyed);
+        checkArgument(
+                compact.getStratumBitPlanesCount() == planes.size(),
+                "stratum_bit_planes has %s elements; expected %s",
+                compact.getStratumBitPlanesCount(),
+                planes.size());
+        EventDesign.Builder survey = compact.toBuilder();
+        for (int bit = 0; bit < planes.size(); bit++) {
+            planes.get(bit).xor(Bitmaps.decodeBitmap(compact.getStratumBitPlanes(bit)));
+            survey.setStratumBitPlanes(bit, Bitmaps.encodeBitmap(planes.get(bit)));
+        }
+        codes.addSurvey(planes, compact.getStrataCount());
+
+        var order = new KeyedOrder(compact.getHoldout().getKey());
+        RoaringBitmap minimum =
+                codes.findBelow(basis.findUnused(surveyed), order, description.getMinimumHoldoutBoundariesList());
+        Holdout holdout = Holdout.fromDesign(compact)
+                .toggleDevices(
+                        minimum, codes.findBelow(minimum, order, description.getEmergencyHoldoutBoundariesList()));
+        checksum.addSurvey(planes, holdout);
+        return survey.setHoldout(holdout.toDesign(order.key())).build();
+    }
+}

@@ -1,0 +1,83 @@
+package io.gridshed.core.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.proto.CellPower;
+import io.gridshed.core.dispatch.proto.PowerProfile;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.PresenceEntry;
+import io.gridshed.core.selection.Presence;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class PresencePlannerTest {
+    private final PlannerFixture region = new PlannerFixture();
+    private Optional<Presence> observed = Optional.empty();
+    private final PresencePlanner planner = new PresencePlanner(region.state, _ -> observed);
+
+    @Test
+    void commitsALargeChangeInEntriesOfBoundedSize() {
+        observePresence(Bitmaps.filterBitmap(RoaringBitmap.bitmapOfRange(0, 2_000_000), index -> index % 3 > 0), 500);
+
+        assertThat(commitChanges())
+                .hasSize(4)
+                .allMatch(entry -> entry.getSerializedSize() < 1.1 * PresencePlanner.ENTRY_BYTES);
+        assertThat(observed).contains(region.state.getCandidateTable().presence());
+    }
+
+    @Test
+    void collectsSmallChangesAndCommitsLargeOnesAtOnce() {
+        observePresence(RoaringBitmap.bitmapOfRange(0, 10_000), 500);
+        assertThat(commitChanges()).hasSize(1);
+
+        observePresence(RoaringBitmap.bitmapOfRange(5, 10_000), 501);
+        assertThat(commitChanges()).isEmpty();
+        region.nowMillis += 5000;
+        assertThat(commitChanges()).hasSize(1);
+
+        observePresence(RoaringBitmap.bitmapOfRange(50, 10_000), 501);
+        assertThat(commitChanges()).hasSize(1);
+        observePresence(RoaringBitmap.bitmapOfRange(50, 10_000), 600);
+        assertThat(commitChanges()).hasSize(1);
+        assertThat(observed).contains(region.state.getCandidateTable().presence());
+        region.nowMillis += 60_000;
+        assertThat(commitChanges()).isEmpty();
+    }
+
+    @Test
+    void keepsTheCommittedPresenceWhilePresenceIsUnknown() {
+        observePresence(RoaringBitmap.bitmapOfRange(0, 100), 500);
+        assertThat(commitChanges()).hasSize(1);
+        observed = Optional.empty();
+        region.nowMillis += 600_000;
+
+        assertThat(commitChanges()).isEmpty();
+    }
+
+    @Test
+    void reindexesOnlyTheBlocksThatHaveChanged() {
+        region.enrollDevices(70_000, 1);
+        PresenceEntry entry = planner.planReindexing(region.nowMillis).orElseThrow();
+        assertThat(entry.getReindexedBlocksList()).containsExactly(0, 1);
+        region.applyPresence(entry);
+        assertThat(planner.planReindexing(region.nowMillis)).isEmpty();
+
+        region.enrollDevices(100, 1);
+        assertThat(planner.planReindexing(region.nowMillis).orElseThrow().getReindexedBlocksList())
+                .containsExactly(1);
+    }
+
+    private void observePresence(RoaringBitmap reporting, int controllableWatts) {
+        var power = PowerProfile.newBuilder()
+                .addCells(CellPower.newBuilder().setRatedWatts(1000).setControllableWatts(controllableWatts));
+        observed = Optional.of(new Presence(reporting, new RoaringBitmap(), power.build()));
+    }
+
+    private List<PresenceEntry> commitChanges() {
+        List<PresenceEntry> entries = planner.planPresenceChanges(region.nowMillis);
+        entries.forEach(region::applyPresence);
+        return entries;
+    }
+}

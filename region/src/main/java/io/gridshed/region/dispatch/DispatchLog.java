@@ -1,0 +1,123 @@
+package io.gridshed.region.dispatch;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.PresenceEntry;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.RoundCompactor;
+import io.gridshed.region.control.ControlPlane;
+import io.gridshed.server.task.Signal;
+import io.gridshed.server.task.TimedWaiter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Commits the scheduler's entries to the control log. Each method blocks until the outcome or a timeout. Thread-safe. */
+final class DispatchLog {
+    private static final Logger LOG = LoggerFactory.getLogger(DispatchLog.class);
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ROUND_POLL_INTERVAL = Duration.ofMillis(10);
+
+    private final ControlPlane control;
+    private final TimedWaiter waiter;
+    private final Counter failedRoundCounter;
+    private final Counter roundByteCounter;
+    private final Counter presenceByteCounter;
+
+    /** The log indexes of the candidate tables from which the rounds on their way to the log were derived. */
+    private final Multiset<Long> usedTableIndexes = ConcurrentHashMultiset.create();
+
+    DispatchLog(ControlPlane control, TimedWaiter waiter, MeterRegistry metrics) {
+        this.control = control;
+        this.waiter = waiter;
+        failedRoundCounter = Counter.builder("gridshed.dispatch.failed.rounds")
+                .description("Rounds that were rejected or not committed in time")
+                .register(metrics);
+        roundByteCounter = createByteCounter(metrics, "round");
+        presenceByteCounter = createByteCounter(metrics, "presence");
+    }
+
+    /** Commits {@code planned}, which was planned from {@code event}, in its compact form unless it is small. */
+    void commitRound(RegionEvent event, RoundEntry planned) throws InterruptedException {
+        Optional<ControlResult> result;
+        CandidateTable table = control.getState().getCandidateTable();
+        usedTableIndexes.add(table.logIndex());
+        try {
+            result = appendRound(RoundCompactor.compactRound(event.createRoundBasis(table), planned));
+        } finally {
+            usedTableIndexes.remove(table.logIndex());
+        }
+        if (hasRejection(result, Rejection.REJECTION_STALE_CANDIDATE_TABLE)) {
+            // Delayed entries, as of a former leader, have replaced the table. The listed form needs none.
+            result = appendRound(planned);
+        }
+        if (!hasRejection(result, Rejection.REJECTION_NONE)) {
+            failedRoundCounter.increment();
+        }
+    }
+
+    /** Returns whether {@code entry} was applied. It waits while it would discard a table that a round still needs. */
+    boolean commitPresence(PresenceEntry entry) throws InterruptedException {
+        while (usedTableIndexes.stream()
+                .anyMatch(
+                        index -> index < control.getState().getCandidateTable().logIndex())) {
+            waiter.sleepFor(ROUND_POLL_INTERVAL);
+        }
+        presenceByteCounter.increment(entry.getSerializedSize());
+        return hasRejection(awaitResult(control.appendPresence(entry), "A presence entry"), Rejection.REJECTION_NONE);
+    }
+
+    void commitWaiver(UsageWaiverEntry waiver) throws InterruptedException {
+        awaitResult(control.appendUsageWaiver(waiver), "A usage waiver of event_id=" + waiver.getEventId())
+                .ifPresent(result ->
+                        LOG.debug("event_id={} waived_count={}", waiver.getEventId(), result.getUpdatedCount()));
+    }
+
+    private Optional<ControlResult> appendRound(RoundEntry round) throws InterruptedException {
+        String description = "event_id=" + round.getEventId() + " round=" + (round.getPreviousRoundNumber() + 1);
+        LOG.debug("stage=planned {} byte_count={}", description, round.getSerializedSize());
+        roundByteCounter.increment(round.getSerializedSize());
+        return awaitResult(control.appendRound(round), description);
+    }
+
+    /** Returns nothing if the outcome is unknown. */
+    private Optional<ControlResult> awaitResult(CompletableFuture<ControlResult> append, String description)
+            throws InterruptedException {
+        var completion = new Signal(waiter);
+        var _ = append.whenComplete((_, _) -> completion.notifyWaiter());
+        completion.awaitNotification(APPEND_TIMEOUT);
+        try {
+            ControlResult result = append.get(0, TimeUnit.NANOSECONDS);
+            if (result.getRejection() != Rejection.REJECTION_NONE) {
+                LOG.info("{}", result.getDetail());
+            }
+            return Optional.of(result);
+        } catch (ExecutionException | TimeoutException exception) {
+            LOG.warn("{} has an unknown outcome: {}", description, exception.toString());
+            return Optional.empty();
+        }
+    }
+
+    private static boolean hasRejection(Optional<ControlResult> result, Rejection rejection) {
+        return result.isPresent() && result.get().getRejection() == rejection;
+    }
+
+    private static Counter createByteCounter(MeterRegistry metrics, String kind) {
+        return Counter.builder("gridshed.dispatch.entry.bytes")
+                .description("Size of the control log entries that this node has proposed")
+                .tag("kind", kind)
+                .register(metrics);
+    }
+}
