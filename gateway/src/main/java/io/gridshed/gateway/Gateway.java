@@ -16,7 +16,7 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
-import io.gridshed.gateway.socket.SocketProvider;
+import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
 import io.gridshed.protocol.message.NodeList;
@@ -49,19 +49,22 @@ public final class Gateway implements AutoCloseable {
         this.udpTransport = udpTransport;
     }
 
-    /** Binds the ports and starts serving. Devices are told "unavailable" until {@code control} completes barriers. */
+    /** Binds the ports and starts serving. */
     public static Gateway startGateway(
             NodeContext context, ControlReplica control, DeviceObservations observations, ReadingSink readingSink)
             throws IOException {
-        return startGateway(context, control, observations, readingSink, SocketProvider.getDefault());
+        try (var listener = StartupListener.startListening(context.config(), context.node())) {
+            return startGateway(context, control, observations, readingSink, listener);
+        }
     }
 
-    static Gateway startGateway(
+    /** Starts serving on the sockets of {@code listener}. CoAP requests wait for the first barrier of {@code control}. */
+    public static Gateway startGateway(
             NodeContext context,
             ControlReplica control,
             DeviceObservations observations,
             ReadingSink readingSink,
-            SocketProvider provider)
+            StartupListener listener)
             throws IOException {
         NodeConfig node = context.node();
         ClusterConfig config = context.config();
@@ -93,14 +96,7 @@ public final class Gateway implements AutoCloseable {
                 node.getBindAddress(NodePort.MQTT),
                 secrets.getNodeCertificateFile(node.id()),
                 secrets.getNodeKeyFile(node.id()));
-        UdpTransport udpTransport;
-        try {
-            udpTransport =
-                    UdpTransport.startTransport(core, deviceSecret, UdpPorts.bindPorts(node, settings, provider));
-        } catch (IOException e) {
-            mqttTransport.close();
-            throw e;
-        }
+        UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecret, listener);
         publisher.startPublishing(observations);
         var gateway = new Gateway(
                 publisher,

@@ -4,6 +4,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.gateway.socket.SocketProvider;
+import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.NodeContext;
@@ -45,8 +46,8 @@ final class LoopbackCell implements AutoCloseable {
         NodeContext context = NodeContext.openContext(directory, REGION + "-" + (nodes.size() + 1));
         var observations = new DeviceObservations();
         Gateway gateway;
-        try {
-            gateway = Gateway.startGateway(context, log.addReplica(Runnable::run), observations, readings, provider);
+        try (var listener = StartupListener.startListening(context.config(), context.node(), provider)) {
+            gateway = Gateway.startGateway(context, log.addReplica(Runnable::run), observations, readings, listener);
         } catch (IOException e) {
             context.close();
             throw e;

@@ -7,6 +7,7 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.gateway.coap.CoapBinding;
+import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.digest.Digests;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.gateway.shard.GatewayCore;
@@ -76,7 +77,11 @@ final class SimulatedCell {
     /** The requests of devices with a lower index are lost. */
     int unreachableDeviceCount;
 
+    /** Whether nodes that start from now on record their requests until they have caught up. */
+    boolean defersStartupRequests;
+
     double lossProbability;
+    double duplicationProbability = 0.02;
     int addedDelayMillis;
     int barrierLatencyMillis = 10;
 
@@ -163,7 +168,8 @@ final class SimulatedCell {
     }
 
     private void scheduleDelivery(Runnable delivery) {
-        int copyCount = random.nextDouble() < lossProbability ? 0 : random.nextDouble() < 0.02 ? 2 : 1;
+        int copyCount =
+                random.nextDouble() < lossProbability ? 0 : random.nextDouble() < duplicationProbability ? 2 : 1;
         for (int copy = 0; copy < copyCount; copy++) {
             clock.scheduleTask(
                     addedDelayMillis + Math.round(MEDIAN_DELAY_MILLIS * Math.exp(DELAY_SIGMA * random.nextGaussian())),
@@ -189,6 +195,7 @@ final class SimulatedCell {
         boolean isPaused;
 
         private final int nodeIndex;
+        private final List<? extends Worker> shards;
 
         private Node(int nodeIndex) {
             this.nodeIndex = nodeIndex;
@@ -201,13 +208,16 @@ final class SimulatedCell {
                             control, observations, readings, clock, "north", nodeLists, this::publishDigest));
             var binding =
                     new CoapBinding(core, DEVICE_SECRET, random, _ -> this::sendDatagram, _ -> this::sendDatagram);
+            shards = defersStartupRequests
+                    ? binding.deferStartupRequests(new StartupRequests())
+                    : core.getShards().workers();
             deviceInput = binding.createDeviceInput();
             backlogInput = binding.createBacklogInput();
         }
 
         private void runWorkers() {
             if (!isPaused) {
-                core.getShards().workers().forEach(Node::runUntilIdle);
+                shards.forEach(Node::runUntilIdle);
                 core.getBacklogWorkers().workers().forEach(Node::runUntilIdle);
             }
         }

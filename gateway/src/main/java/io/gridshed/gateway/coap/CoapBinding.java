@@ -1,12 +1,17 @@
 package io.gridshed.gateway.coap;
 
+import com.google.common.base.Suppliers;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
+import io.gridshed.gateway.shard.BarrierScheduler;
+import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
@@ -20,7 +25,10 @@ import io.gridshed.protocol.session.ProcessSecret;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a {@link GatewayCore} to datagram sockets, one per shard on the device port and one per backlog worker on
@@ -30,12 +38,16 @@ import java.util.random.RandomGenerator;
  * any datagram, and its thread queues it, unverified, for the worker that owns the device named in its header.
  */
 public final class CoapBinding {
+    private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final ControlReplica control;
     private final WorkerGroup<GatewayShard> shardGroup;
     private final WorkerGroup<BacklogWorker> backlogGroup;
     private final GatewayCounters counters;
     private final DeviceRegistry registry;
     private final List<CoapShard> shards = new ArrayList<>();
     private final List<CoapBacklogWorker> backlogWorkers = new ArrayList<>();
+    private @Nullable StartupRequests startupRequests;
 
     /**
      * @param random a {@link java.security.SecureRandom}, except in a simulation
@@ -48,6 +60,9 @@ public final class CoapBinding {
             RandomGenerator random,
             IntFunction<DatagramOutput> shardOutputs,
             IntFunction<DatagramOutput> backlogOutputs) {
+        clock = core.getClock();
+        barriers = core.getBarriers();
+        control = core.getControl();
         shardGroup = core.getShards();
         backlogGroup = core.getBacklogWorkers();
         counters = core.getCounters();
@@ -56,22 +71,43 @@ public final class CoapBinding {
         for (GatewayShard shard : shardGroup.workers()) {
             shards.add(new CoapShard(
                     shard,
-                    core.getClock(),
-                    core.getBarriers(),
+                    clock,
+                    barriers,
                     counters,
-                    registry,
+                    control.getState(),
                     secret,
                     createKeySource(registry, deviceSecret),
+                    random,
                     shardOutputs.apply(shards.size())));
         }
         for (var worker : backlogGroup.workers()) {
             backlogWorkers.add(new CoapBacklogWorker(
                     worker,
-                    core.getClock(),
+                    clock,
                     counters,
                     new BacklogEndpoint(secret, createKeySource(registry, deviceSecret)),
                     backlogOutputs.apply(backlogWorkers.size())));
         }
+    }
+
+    /**
+     * Makes the device port add to {@code requests} until the node has caught up. Call it before any datagram arrives.
+     *
+     * @return the workers to drive in place of the core's shards; they also answer the recorded requests
+     */
+    public List<Worker> deferStartupRequests(StartupRequests requests) {
+        startupRequests = requests;
+        Supplier<StartupRequests.Recording> recording = Suppliers.memoize(requests::stopRecording);
+        return IntStream.range(0, shards.size())
+                .<Worker>mapToObj(shardIndex -> new StartupResponder(
+                        shardGroup.workers().get(shardIndex),
+                        shards.get(shardIndex),
+                        deviceIndex -> selectShardIndex(deviceIndex) == shardIndex,
+                        clock,
+                        barriers,
+                        control,
+                        recording))
+                .toList();
     }
 
     /** Returns a new input for one socket of the device port. */
@@ -95,13 +131,11 @@ public final class CoapBinding {
 
     private void routeDeviceDatagram(
             DatagramHeader header, DatagramPool pool, byte[] array, int length, PeerAddress sender) {
+        if (startupRequests != null && startupRequests.tryRecord(array, length, sender)) {
+            return;
+        }
         Kind kind = header.parseDatagram(array, 0, length);
-        int deviceIndex = switch (kind) {
-            case HELLO -> registry.findDeviceIndex(header.getDeviceId());
-            case REQUEST, RESPONSE ->
-                header.getDeviceIndex() < registry.getDeviceCount() ? header.getDeviceIndex() : DeviceIdTable.NOT_FOUND;
-            case INVALID -> DeviceIdTable.NOT_FOUND;
-        };
+        int deviceIndex = findDeviceIndex(registry, header);
         boolean isUnknown = deviceIndex == DeviceIdTable.NOT_FOUND;
         if (kind == Kind.INVALID || (isUnknown && kind == Kind.RESPONSE)) {
             counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
@@ -109,7 +143,7 @@ public final class CoapBinding {
                 return;
             }
         }
-        int shardIndex = isUnknown ? 0 : shardGroup.layout().getShardIndex(deviceIndex);
+        int shardIndex = selectShardIndex(deviceIndex);
         CoapShard coapShard = shards.get(shardIndex);
         GatewayShard shard = shardGroup.workers().get(shardIndex);
         (kind == Kind.RESPONSE
@@ -132,6 +166,20 @@ public final class CoapBinding {
                 .get(workerIndex)
                 .getRequestQueue()
                 .submitTask(pool.createTask(worker, deviceIndex, array, length, sender));
+    }
+
+    /** Returns the registered device that {@code header} names, or {@link DeviceIdTable#NOT_FOUND}. */
+    static int findDeviceIndex(DeviceRegistry registry, DatagramHeader header) {
+        return switch (header.getKind()) {
+            case HELLO -> registry.findDeviceIndex(header.getDeviceId());
+            case REQUEST, RESPONSE ->
+                header.getDeviceIndex() < registry.getDeviceCount() ? header.getDeviceIndex() : DeviceIdTable.NOT_FOUND;
+            case INVALID -> DeviceIdTable.NOT_FOUND;
+        };
+    }
+
+    private int selectShardIndex(int deviceIndex) {
+        return deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : shardGroup.layout().getShardIndex(deviceIndex);
     }
 
     private static DeviceKeySource createKeySource(DeviceRegistry registry, byte[] deviceSecret) {

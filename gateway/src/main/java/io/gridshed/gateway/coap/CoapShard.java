@@ -2,6 +2,7 @@ package io.gridshed.gateway.coap;
 
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceLink;
@@ -20,10 +21,12 @@ import io.gridshed.protocol.session.DeviceKeySource;
 import io.gridshed.protocol.session.FromDevice;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.protocol.session.ReleaseTokenIssuer;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 
 /** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
 final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
@@ -39,6 +42,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final AddressTable addresses = new AddressTable();
     private final PeerAddress pushDestination = new PeerAddress();
     private final NodeEndpoint endpoint;
+    private final ReleaseTokenIssuer tokens;
     private final DatagramHeader header = new DatagramHeader();
     private final ByteWriter writer = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
 
@@ -50,19 +54,21 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            DeviceRegistry registry,
+            RegionState state,
             ProcessSecret secret,
             DeviceKeySource keys,
+            RandomGenerator random,
             DatagramOutput output) {
         this.shard = shard;
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
-        this.registry = registry;
+        registry = state.getRegistry();
         this.output = output;
         slots = shard.getSlots();
         replacements = new SessionReplacements(registry, counters);
         endpoint = new NodeEndpoint(secret, sessions, keys);
+        tokens = new ReleaseTokenIssuer(endpoint, keys, state.getShadows()::getDesiredState, random);
     }
 
     @Override
@@ -79,7 +85,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         int slot = getCheckedSlot(deviceIndex);
         if (kind == DatagramHeader.Kind.HELLO) {
             counters.incrementCount(GatewayCounter.HANDSHAKES);
-            endpoint.writeChallenge(header, deviceIndex, slot, writer);
+            tokens.writeChallenge(header, deviceIndex, slot, writer);
             sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
             return;
         }
@@ -96,7 +102,9 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             case FromDevice.Rejection.NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
                 if (isAfterBarrier || barriers.hasCaughtUp() || !header.isUrgentHandshake()) {
-                    sendRejection(sender);
+                    counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+                    tokens.writeRejection(header, slot, writer);
+                    sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
                 } else {
                     repeatAfterBarrier(deviceIndex, Arrays.copyOf(array, length), sender.createCopy());
                 }
@@ -114,6 +122,10 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             addresses.readAddress(slot, pushDestination);
             sendWritten(pushDestination, writeDeadlineNanos);
         }
+    }
+
+    boolean hasSession(int deviceIndex) {
+        return slots.findSlot(deviceIndex) >= 0 && sessions.hasSession(getCheckedSlot(deviceIndex));
     }
 
     /** Any thread may call this; the value may be out of date. */

@@ -25,6 +25,7 @@ public final class GatewayCore {
     private final GatewayCounters counters = new GatewayCounters();
     private final PeerLiveness peerLiveness = new PeerLiveness();
     private final List<Consumer<WakeReason>> wakeListeners = new CopyOnWriteArrayList<>();
+    private final ControlReplica control;
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final BacklogCreditAllocator credits;
@@ -33,7 +34,8 @@ public final class GatewayCore {
 
     private GatewayCore(GatewaySettings settings, int processorCount, GatewayDependencies dependencies) {
         this.settings = settings;
-        registry = dependencies.control().getState().getRegistry();
+        control = dependencies.control();
+        registry = control.getState().getRegistry();
         clock = new GatewayClock(dependencies.timeSource(), dependencies.control());
         barriers = new BarrierScheduler(
                 dependencies.control(),
@@ -92,6 +94,10 @@ public final class GatewayCore {
 
     public DeviceRegistry getRegistry() {
         return registry;
+    }
+
+    public ControlReplica getControl() {
+        return control;
     }
 
     public GatewayClock getClock() {

@@ -3,6 +3,7 @@ package io.gridshed.gateway.udp;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.gateway.coap.CoapBinding;
+import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.BatchSocket;
@@ -23,12 +24,16 @@ public final class UdpTransport implements AutoCloseable {
     private final List<WorkerThread> shardThreads;
     private final List<WorkerThread> backlogThreads;
 
-    private UdpTransport(GatewayCore core, byte[] deviceSecret, UdpPorts ports) {
+    private UdpTransport(GatewayCore core, byte[] deviceSecret, UdpPorts ports, StartupRequests requests) {
         this.ports = ports;
         binding = new CoapBinding(
                 core, deviceSecret, new SecureRandom(), ports.deviceSockets()::get, ports.backlogSockets()::get);
         shardThreads = createThreads(
-                core, "gateway-shard-", core.getShards().workers(), ports.deviceSockets(), binding::createDeviceInput);
+                core,
+                "gateway-shard-",
+                binding.deferStartupRequests(requests),
+                ports.deviceSockets(),
+                binding::createDeviceInput);
         backlogThreads = createThreads(
                 core,
                 "gateway-backlog-",
@@ -37,8 +42,9 @@ public final class UdpTransport implements AutoCloseable {
                 binding::createBacklogInput);
     }
 
-    /** Starts driving the workers of {@code core}, which other transports rely on too. The transport closes {@code ports}. */
-    public static UdpTransport startTransport(GatewayCore core, byte[] deviceSecret, UdpPorts ports) {
+    /** Starts driving the workers of {@code core}, which other transports rely on too. It takes over the sockets of {@code listener}. */
+    public static UdpTransport startTransport(GatewayCore core, byte[] deviceSecret, StartupListener listener) {
+        UdpPorts ports = listener.transferPorts();
         int bufferBytes = ports.deviceSockets().getFirst().getReceiveBufferBytes();
         if (bufferBytes < BatchSocket.REQUESTED_BUFFER_BYTES) {
             LOG.info(
@@ -46,7 +52,7 @@ public final class UdpTransport implements AutoCloseable {
                     bufferBytes,
                     BatchSocket.REQUESTED_BUFFER_BYTES);
         }
-        var transport = new UdpTransport(core, deviceSecret, ports);
+        var transport = new UdpTransport(core, deviceSecret, ports, listener.getRequests());
         transport.shardThreads.forEach(thread -> core.addWakeListener(thread::wakeThread));
         transport.shardThreads.forEach(WorkerThread::startThread);
         transport.backlogThreads.forEach(WorkerThread::startThread);

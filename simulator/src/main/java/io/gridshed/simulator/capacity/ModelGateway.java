@@ -5,6 +5,7 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.coap.CoapBinding;
+import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.digest.Digests;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -73,7 +74,11 @@ final class ModelGateway implements ControlReplica {
                 cell.random,
                 _ -> createOutput(deviceThread),
                 _ -> createOutput(backlogThread));
-        startThread(deviceThread, core.getShards().workers().getFirst(), binding.createDeviceInput(), 10);
+        startThread(
+                deviceThread,
+                binding.deferStartupRequests(new StartupRequests()).getFirst(),
+                binding.createDeviceInput(),
+                10);
         startThread(backlogThread, core.getBacklogWorkers().workers().getFirst(), binding.createBacklogInput(), 50);
     }
 

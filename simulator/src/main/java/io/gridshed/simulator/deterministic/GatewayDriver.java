@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.gateway.coap.CoapBinding;
+import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
@@ -35,8 +36,6 @@ final class GatewayDriver {
     GatewayDriver(SimulatedProcess process, GatewayDependencies dependencies, HomeNetwork homeNetwork) {
         this.process = process;
         GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
-        workers.addAll(core.getShards().workers());
-        workers.addAll(core.getBacklogWorkers().workers());
         Host host = process.getHost();
         DatagramOutput output = (array, length, destination, writeDeadlineNanos) -> {
             if (host.getMonotonicNanos() - writeDeadlineNanos <= 0) {
@@ -45,6 +44,8 @@ final class GatewayDriver {
         };
         var binding =
                 new CoapBinding(core, SimulatedConfiguration.SECRET, process.getRandom(), _ -> output, _ -> output);
+        workers.addAll(binding.deferStartupRequests(new StartupRequests()));
+        workers.addAll(core.getBacklogWorkers().workers());
         deviceInput = binding.createDeviceInput();
         backlogInput = binding.createBacklogInput();
         process.repeatTask(() -> {

@@ -55,6 +55,12 @@ public record Report(
             @JsonProperty("worst_region_first_applied_s") @Nullable
             Double worstRegionFirstAppliedSeconds,
 
+            @JsonProperty("worst_region_applied_p95_s") @Nullable
+            Double worstRegionAppliedP95Seconds,
+
+            @JsonProperty("worst_region_applied_p99_s") @Nullable
+            Double worstRegionAppliedP99Seconds,
+
             @JsonProperty("reach_p50_s") @Nullable Double reachP50Seconds,
             @JsonProperty("reach_p95_s") @Nullable Double reachP95Seconds,
             @JsonProperty("reach_p99_s") @Nullable Double reachP99Seconds,

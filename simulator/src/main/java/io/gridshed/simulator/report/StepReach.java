@@ -94,6 +94,7 @@ final class StepReach {
         var fleetSamples = new ReachSamples();
         Map<String, ReachSamples> regionSamples = new HashMap<>();
         Map<String, ReachSamples> linkSamples = new HashMap<>();
+        Map<String, ReachSamples> regionAppliedSamples = new HashMap<>();
         Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
         for (Int2ObjectMap.Entry<Target> entry : targets.int2ObjectEntrySet()) {
             Target target = entry.getValue();
@@ -105,13 +106,14 @@ final class StepReach {
                         target.round.region(), (target.appliedMicros - sentMicros) / 1e6, Math::min);
             }
             boolean isOnline = isOnline(entry.getIntKey(), context.outages());
-            double seconds = target.confirmedMicros == NEVER
-                    ? Double.POSITIVE_INFINITY
-                    : (target.confirmedMicros - sentMicros) / 1e6;
+            double seconds = computeLatencySeconds(target.confirmedMicros);
             fleetSamples.addDevice(seconds, isOnline);
             regionSamples
                     .computeIfAbsent(target.round.region(), _ -> new ReachSamples())
                     .addDevice(seconds, isOnline);
+            regionAppliedSamples
+                    .computeIfAbsent(target.round.region(), _ -> new ReachSamples())
+                    .addDevice(computeLatencySeconds(target.appliedMicros), isOnline);
             linkSamples
                     .computeIfAbsent(context.devices().getLinkClass(entry.getIntKey()), _ -> new ReachSamples())
                     .addDevice(seconds, isOnline);
@@ -120,6 +122,8 @@ final class StepReach {
         Report.Reach fleet = fleetSamples.buildReach();
         Map<String, Report.Reach> regions =
                 new TreeMap<>(Maps.transformValues(regionSamples, ReachSamples::buildReach));
+        Map<String, Report.Reach> appliedRegions =
+                Map.copyOf(Maps.transformValues(regionAppliedSamples, ReachSamples::buildReach));
         Double firstAppliedSeconds = findMaximum(firstAppliedSecondsByRegion, seconds -> seconds);
         Double worstP95Seconds = findMaximum(regions, Report.Reach::p95Seconds);
         Double worstP99Seconds = findMaximum(regions, Report.Reach::p99Seconds);
@@ -132,6 +136,8 @@ final class StepReach {
                 fleet.selectedCount(),
                 fleet.onlineCount(),
                 firstAppliedSeconds,
+                findMaximum(appliedRegions, Report.Reach::p95Seconds),
+                findMaximum(appliedRegions, Report.Reach::p99Seconds),
                 fleet.p50Seconds(),
                 fleet.p95Seconds(),
                 fleet.p99Seconds(),
@@ -165,6 +171,10 @@ final class StepReach {
                         (startMicros - context.run().startMicros()) / 1e6,
                         worstP95Seconds - waitSeconds,
                         worstP99Seconds - waitSeconds);
+    }
+
+    private double computeLatencySeconds(long timeMicros) {
+        return timeMicros == NEVER ? Double.POSITIVE_INFINITY : (timeMicros - request.getSentMicros()) / 1e6;
     }
 
     private boolean isCausedByRequest(Round round) {

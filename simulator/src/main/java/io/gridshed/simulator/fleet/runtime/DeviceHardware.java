@@ -5,6 +5,7 @@ import io.gridshed.agent.platform.DurableState;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.fleet.readings.DeviceReadings;
@@ -142,6 +143,11 @@ abstract class DeviceHardware implements DevicePlatform {
         if (recorder.logApplied(state) && state.isCurtailment()) {
             openLedger(state).incrementAddedCount();
         }
+    }
+
+    @Override
+    public final void onTokenApplied(long nowMillis, ReleaseToken token) {
+        recorder.logTokenApplied(token);
     }
 
     @Override

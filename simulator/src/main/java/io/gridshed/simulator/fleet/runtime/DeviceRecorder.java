@@ -1,6 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.history.DeviceLogKind;
@@ -15,6 +16,7 @@ final class DeviceRecorder {
     private final String deviceId;
     private @Nullable LoggedState applied;
     private boolean isAppliedConfirmed;
+    private boolean requiresNewSession;
     private long confirmedMicros;
     private @Nullable LoggedCommand confirmed;
     private @Nullable LoggedCommand runningCurtailment;
@@ -38,7 +40,11 @@ final class DeviceRecorder {
         }
         return isAppliedConfirmed
                 && confirmedMicros > log.operatorChangeMicros
-                && applied.state().equals(state);
+                && applied.state()
+                        .equals(
+                                applied.command().isToken()
+                                        ? ReleaseToken.fromState(state).toState()
+                                        : state);
     }
 
     void logTransmitted(DesiredState state, long requestSentMicros) {
@@ -50,11 +56,29 @@ final class DeviceRecorder {
         boolean isAddition = applied == null
                 || !applied.command().isCurtailment()
                 || !applied.command().eventId().equals(state.eventId());
-        applied = log.states.internState(state);
-        isAppliedConfirmed = false;
-        addRow(DeviceLogKind.APPLIED, applied.command(), 0);
-        log.stateListener.accept(deviceId, state);
+        recordApplied(log.states.internState(state));
         return isAddition;
+    }
+
+    /** Leaves out a token that is not newer than the applied state, which every device gets from a restarted node. */
+    void logTokenTransmitted(ReleaseToken token) {
+        if (token.sequenceNumber()
+                .isNewerThan(
+                        applied == null ? SequenceNumber.ZERO : applied.state().sequenceNumber())) {
+            addRow(DeviceLogKind.TRANSMITTED, log.states.createTokenState(token).command(), 0);
+        }
+    }
+
+    void logTokenApplied(ReleaseToken token) {
+        recordApplied(log.states.createTokenState(token));
+    }
+
+    /**
+     * Returns whether a sync confirms the applied state only if it opens a session. After a token, the device's older
+     * sessions may have ended with their nodes, which then cannot read a sync.
+     */
+    boolean requiresNewSession() {
+        return requiresNewSession;
     }
 
     /** Returns what a message sent now confirms, or null if that needs no row. */
@@ -103,6 +127,7 @@ final class DeviceRecorder {
     }
 
     void recordCompletedSync() {
+        requiresNewSession = false;
         recordProgress(true, 0);
     }
 
@@ -135,8 +160,20 @@ final class DeviceRecorder {
                 && !command.isCurtailment();
     }
 
+    private void recordApplied(LoggedState state) {
+        applied = state;
+        isAppliedConfirmed = false;
+        requiresNewSession = state.command().isToken();
+        addRow(DeviceLogKind.APPLIED, state.command(), 0);
+        log.stateListener.accept(deviceId, state.state());
+    }
+
     private LoggedState internState(DesiredState state) {
-        return applied != null && applied.state().equals(state) ? applied : log.states.internState(state);
+        return applied != null
+                        && !applied.command().isToken()
+                        && applied.state().equals(state)
+                ? applied
+                : log.states.internState(state);
     }
 
     private void addRow(DeviceLogKind kind, @Nullable LoggedCommand command, long requestSentMicros) {

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.simulator.history.LoggedCommand;
@@ -21,5 +22,9 @@ final class LoggedStateCache {
             slots[slot] = cached;
         }
         return cached;
+    }
+
+    LoggedState createTokenState(ReleaseToken token) {
+        return new LoggedState(token.toState(), LoggedCommand.fromToken(token, encoded));
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.simulator.appliance.Appliance;
@@ -81,6 +82,8 @@ final class SimulatedDevice extends DeviceHardware {
             recorder.logTransmitted(push.command().state(), 0);
         } else if (message instanceof FromNode.SyncResponse response) {
             logReply(response.reply(), agent.findRequestSentMillis(response));
+        } else if (message != null && message.releaseToken() != null) {
+            recorder.logTokenTransmitted(message.releaseToken());
         }
         return message;
     }
@@ -116,8 +119,17 @@ final class SimulatedDevice extends DeviceHardware {
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         if (isLinkUp) {
-            context.network().sendDatagram(this, node, kind, datagram, getCommandToConfirm(kind));
+            boolean mayBeUnreadable =
+                    kind == MessageKind.SYNC && recorder.requiresNewSession() && !opensSession(datagram);
+            context.network()
+                    .sendDatagram(this, node, kind, datagram, mayBeUnreadable ? null : getCommandToConfirm(kind));
         }
+    }
+
+    private static boolean opensSession(ByteWriter sync) {
+        var header = new DatagramHeader();
+        header.parseDatagram(sync.getArray(), 0, sync.getLength());
+        return header.isUrgentHandshake();
     }
 
     /** The agent is told neither of the start nor of the end of an outage. */
