@@ -49,15 +49,6 @@ public final class Gateway implements AutoCloseable {
         this.udpTransport = udpTransport;
     }
 
-    /** Binds the ports and starts serving. */
-    public static Gateway startGateway(
-            NodeContext context, ControlReplica control, DeviceObservations observations, ReadingSink readingSink)
-            throws IOException {
-        try (var listener = StartupListener.startListening(context.config(), context.node())) {
-            return startGateway(context, control, observations, readingSink, listener);
-        }
-    }
-
     /** Starts serving on the sockets of {@code listener}. CoAP requests wait for the first barrier of {@code control}. */
     public static Gateway startGateway(
             NodeContext context,

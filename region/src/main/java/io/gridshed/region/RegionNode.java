@@ -3,6 +3,7 @@ package io.gridshed.region;
 import com.google.common.io.Closer;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.readings.UploadRelay;
@@ -26,7 +27,15 @@ public final class RegionNode {
     private RegionNode() {}
 
     public static RunningNode startNode(NodeContext context) throws IOException {
-        return RunningNode.startNode(context, (_, closer) -> startSubsystems(context, new SystemAdapters(), closer));
+        return startNode(context, StartupListener.startListening(context.config(), context.node()));
+    }
+
+    /** @param listener holds the node's UDP ports, which are closed if the start fails */
+    public static RunningNode startNode(NodeContext context, StartupListener listener) throws IOException {
+        try (listener) {
+            return RunningNode.startNode(
+                    context, (_, closer) -> startSubsystems(context, new SystemAdapters(listener), closer));
+        }
     }
 
     /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.gateway.Gateway;
+import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The files and sockets of a real node. */
-final class SystemAdapters implements RegionAdapters {
+record SystemAdapters(StartupListener listener) implements RegionAdapters {
     private static final Duration MAX_READINGS_START_DELAY = Duration.ofSeconds(15);
 
     @Override
@@ -37,7 +38,7 @@ final class SystemAdapters implements RegionAdapters {
             ReadingSink readingSink,
             Closer closer)
             throws IOException {
-        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink);
+        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink, listener);
         closer.register(gateway::close);
         return gateway.getServices();
     }

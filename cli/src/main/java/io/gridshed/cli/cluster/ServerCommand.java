@@ -4,7 +4,10 @@ import com.github.luben.zstd.util.Native;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.RegionNode;
 import io.gridshed.server.cluster.NodeProcesses;
 import io.gridshed.server.node.FatalErrors;
@@ -48,10 +51,15 @@ public final class ServerCommand implements Callable<Integer> {
         if (isSupervised) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
         }
+        var directory = new ClusterDirectory(configFile);
+        ClusterConfig config = directory.readConfig();
+        NodeConfig nodeConfig = config.getNode(nodeId);
+        // The device port is bound first, so that the requests that arrive during the start can be answered.
+        StartupListener listener = nodeConfig.isCenter() ? null : StartupListener.startListening(config, nodeConfig);
         // Otherwise a library that cannot be loaded would stop the node at its first use, possibly during an event.
         Native.load();
-        NodeContext context = NodeContext.openContext(new ClusterDirectory(configFile), nodeId);
-        AutoCloseable node = context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context);
+        NodeContext context = NodeContext.openContext(directory, nodeId);
+        AutoCloseable node = listener == null ? CenterNode.startNode(context) : RegionNode.startNode(context, listener);
         Logger logger = LoggerFactory.getLogger(ServerCommand.class);
         logger.info("Started node={} operator_api={}", nodeId, context.node().getOperatorUri());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));
