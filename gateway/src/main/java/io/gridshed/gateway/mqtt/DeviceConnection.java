@@ -1,6 +1,5 @@
 package io.gridshed.gateway.mqtt;
 
-import com.google.protobuf.CodedOutputStream;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
@@ -13,9 +12,9 @@ import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.mqtt.Uplink;
+import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,7 +24,6 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
-import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
@@ -35,6 +33,7 @@ import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttTopicSubscription;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -48,8 +47,6 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** Leaves room for confirmations, pings and both kinds of upload beside the requests that the core admits. */
     private static final int PACKETS_PER_REQUEST = 4;
-
-    private static final MqttFixedHeader PUBLISH_HEADER = createHeader(MqttMessageType.PUBLISH);
 
     /**
      * @param connectionNumber counts the node's connections in the order of their acceptance
@@ -246,7 +243,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             return;
         }
-        int packetLength = computePacketLength(publication);
+        ByteWriter packet = PublishPackets.encodePacket(publication, login.isVersion5());
+        int packetLength = packet.getLength();
         if (packetLength > login.maxPacketLength()) {
             shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             if (!(message instanceof Downlink.ErrorReport)) {
@@ -256,25 +254,16 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             }
             return;
         }
-        writePacket(new MqttPublishMessage(
-                PUBLISH_HEADER,
-                new MqttPublishVariableHeader(publication.topic(), 0),
-                Unpooled.wrappedBuffer(publication.payload())));
-    }
-
-    /** Returns the length of an MQTT 5 PUBLISH packet at QoS 0 without properties. */
-    private static int computePacketLength(Publication publication) {
-        int remainingLength =
-                Short.BYTES + ByteBufUtil.utf8Bytes(publication.topic()) + 1 + publication.payload().length;
-        return 1 + CodedOutputStream.computeUInt32SizeNoTag(remainingLength) + remainingLength;
+        writePacket(channel.alloc().directBuffer(packetLength).writeBytes(packet.getArray(), 0, packetLength));
     }
 
     /** Closes a connection whose device has stopped reading, since a queue would grow and outlive the deadlines. */
-    private void writePacket(MqttMessage packet) {
+    private void writePacket(Object packet) {
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(packet, channel.voidPromise());
         } else {
             shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
+            ReferenceCountUtil.release(packet);
             closeChannel();
         }
     }

@@ -12,6 +12,7 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.server.node.ConnectionBudget;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -20,7 +21,6 @@ import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
@@ -136,7 +136,7 @@ class LoginTest {
         return channel;
     }
 
-    /** Returns the payloads of the publications that answer the sync. */
+    /** Returns the PUBLISH packets that answer the sync, as text. */
     private List<String> sendSync(EmbeddedChannel channel) {
         channel.writeInbound(MqttMessageBuilders.publish()
                 .topicName("devices/device-0/up/sync")
@@ -147,8 +147,8 @@ class LoginTest {
                 .build());
         runForThreeSeconds(channel);
         return channel.outboundMessages().stream()
-                .filter(MqttPublishMessage.class::isInstance)
-                .map(packet -> ((MqttPublishMessage) packet).payload().toString(UTF_8))
+                .filter(ByteBuf.class::isInstance)
+                .map(packet -> ((ByteBuf) packet).toString(UTF_8))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.protocol.mqtt;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.Command;
@@ -18,19 +17,19 @@ import java.util.Locale;
 final class DownlinkJson {
     private DownlinkJson() {}
 
-    static ObjectNode encodeCommand(Command command) {
+    static JsonObjectWriter encodeCommand(Command command) {
         DesiredState state = command.state();
-        ObjectNode json = JsonFields.createObject()
-                .put("epoch", state.sequenceNumber().epoch())
-                .put("index", state.sequenceNumber().index())
-                .put("event_id", state.eventId())
-                .put("event_revision", state.eventRevision());
+        JsonObjectWriter json = new JsonObjectWriter()
+                .putField("epoch", state.sequenceNumber().epoch())
+                .putField("index", state.sequenceNumber().index())
+                .putField("event_id", state.eventId())
+                .putField("event_revision", state.eventRevision());
         return putAction(json, state.action())
-                .put("comfort_minimum_tenths", state.comfortLimit().minimumTenths())
-                .put("comfort_maximum_tenths", state.comfortLimit().maximumTenths())
-                .put("not_before_ms", state.notBeforeMillis())
-                .put("expires_at_ms", state.expiresAtMillis())
-                .put("deliver_by_ms", command.deliverByMillis());
+                .putField("comfort_minimum_tenths", state.comfortLimit().minimumTenths())
+                .putField("comfort_maximum_tenths", state.comfortLimit().maximumTenths())
+                .putField("not_before_ms", state.notBeforeMillis())
+                .putField("expires_at_ms", state.expiresAtMillis())
+                .putField("deliver_by_ms", command.deliverByMillis());
     }
 
     static Command decodeCommand(JsonFields json) {
@@ -45,19 +44,19 @@ final class DownlinkJson {
         return new Command(state, json.getLong("deliver_by_ms"));
     }
 
-    static ObjectNode encodeSyncResponse(Downlink.SyncResponse response) {
-        ObjectNode json = JsonFields.createObject().put("request_id", response.requestId());
+    static JsonObjectWriter encodeSyncResponse(Downlink.SyncResponse response) {
+        JsonObjectWriter json = new JsonObjectWriter().putField("request_id", response.requestId());
         return switch (response.reply()) {
             case SyncReply.Current current -> {
-                json.put("result", "current").put("region_time_ms", current.regionTimeMillis());
-                json.set("desired", encodeCommand(current.command()));
+                json.putField("result", "current").putField("region_time_ms", current.regionTimeMillis());
+                json.putField("desired", encodeCommand(current.command()));
                 putCredit(json, current.uploadCredit());
                 yield current.nodeList() == null ? json : putNodeList(json, current.nodeList());
             }
-            case SyncReply.KeepaliveAck _ -> json.put("result", "keepalive");
-            case SyncReply.Redirect redirect -> putNodeList(json.put("result", "redirect"), redirect.nodeList());
+            case SyncReply.KeepaliveAck _ -> json.putField("result", "keepalive");
+            case SyncReply.Redirect redirect -> putNodeList(json.putField("result", "redirect"), redirect.nodeList());
             case SyncReply.Unavailable unavailable ->
-                json.put("result", "unavailable").put("retry_after_ms", unavailable.retryAfterMillis());
+                json.putField("result", "unavailable").putField("retry_after_ms", unavailable.retryAfterMillis());
         };
     }
 
@@ -78,13 +77,13 @@ final class DownlinkJson {
         return new Downlink.SyncResponse(json.getLong("request_id"), reply);
     }
 
-    static ObjectNode encodeUploadReply(UploadReply reply) {
-        ObjectNode json = JsonFields.createObject()
-                .put("first_interval_start_ms", reply.firstIntervalStartMillis())
-                .put("stored_count", reply.storedCount());
+    static JsonObjectWriter encodeUploadReply(UploadReply reply) {
+        JsonObjectWriter json = new JsonObjectWriter()
+                .putField("first_interval_start_ms", reply.firstIntervalStartMillis())
+                .putField("stored_count", reply.storedCount());
         if (reply.rejection() != UploadRejection.NONE) {
-            json.put("rejection", reply.rejection().name().toLowerCase(Locale.ROOT))
-                    .put("rejected_count", reply.rejectedCount());
+            json.putField("rejection", reply.rejection().name().toLowerCase(Locale.ROOT))
+                    .putField("rejected_count", reply.rejectedCount());
         }
         return putCredit(json, reply.uploadCredit());
     }
@@ -100,34 +99,36 @@ final class DownlinkJson {
                 json.getInt("rejected_count", 0));
     }
 
-    private static ObjectNode putNodeList(ObjectNode json, NodeList nodeList) {
-        return json.put("nodes", nodeList.toString())
-                .put("node_list_version", Integer.toUnsignedLong(nodeList.getVersion()));
+    private static JsonObjectWriter putNodeList(JsonObjectWriter json, NodeList nodeList) {
+        return json.putField("nodes", nodeList.toString())
+                .putField("node_list_version", Integer.toUnsignedLong(nodeList.getVersion()));
     }
 
-    private static ObjectNode putCredit(ObjectNode json, UploadCredit credit) {
-        return json.put("credit_reading_count", credit.readingCount()).put("credit_delay_ms", credit.delayMillis());
+    private static JsonObjectWriter putCredit(JsonObjectWriter json, UploadCredit credit) {
+        return json.putField("credit_reading_count", credit.readingCount())
+                .putField("credit_delay_ms", credit.delayMillis());
     }
 
     private static UploadCredit decodeCredit(JsonFields json) {
         return new UploadCredit(json.getInt("credit_reading_count"), json.getInt("credit_delay_ms"));
     }
 
-    private static ObjectNode putAction(ObjectNode json, Action action) {
+    private static JsonObjectWriter putAction(JsonObjectWriter json, Action action) {
         return switch (action) {
             case Action.Release release ->
-                json.put("action", "release").put("release_at_ms", release.releaseAtMillis());
+                json.putField("action", "release").putField("release_at_ms", release.releaseAtMillis());
             case Action.SetpointOffset offset ->
-                json.put("action", "setpoint_offset").put("offset_tenths_celsius", offset.offsetTenthsCelsius());
+                json.putField("action", "setpoint_offset")
+                        .putField("offset_tenths_celsius", offset.offsetTenthsCelsius());
             case Action.Cycling cycling ->
-                json.put("action", "cycling")
-                        .put("off_percent", cycling.offPercent())
-                        .put("period_s", cycling.periodSeconds());
-            case Action.WaterHeaterShed _ -> json.put("action", "water_heater_shed");
+                json.putField("action", "cycling")
+                        .putField("off_percent", cycling.offPercent())
+                        .putField("period_s", cycling.periodSeconds());
+            case Action.WaterHeaterShed _ -> json.putField("action", "water_heater_shed");
             case Action.BatteryDischarge discharge ->
-                json.put("action", "battery_discharge").put("power_w", discharge.powerWatts());
+                json.putField("action", "battery_discharge").putField("power_w", discharge.powerWatts());
             case Action.ChargingLimit limit ->
-                json.put("action", "charging_limit").put("limit_w", limit.limitWatts());
+                json.putField("action", "charging_limit").putField("limit_w", limit.limitWatts());
         };
     }
 

@@ -3,27 +3,27 @@ package io.gridshed.protocol.mqtt;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.util.function.Predicate;
 
 /** Typed access to a received JSON object. A missing or mistyped field throws {@link MalformedMessageException}. */
 record JsonFields(JsonNode object) {
-    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+    private static final ObjectReader READER = new ObjectMapper(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(8)
                             .maxNumberLength(32)
                             .maxNameLength(64)
                             .build())
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                     .build())
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .readerFor(JsonNode.class);
 
     JsonFields {
         if (!object.isObject()) {
@@ -37,22 +37,10 @@ record JsonFields(JsonNode object) {
                     "payload length=" + payload.length + " exceeds " + MqttBinding.MAX_PAYLOAD_LENGTH);
         }
         try {
-            return new JsonFields(MAPPER.readTree(payload));
+            return new JsonFields(READER.readTree(payload));
         } catch (IOException e) {
             String cause = e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.toString();
             throw new MalformedMessageException("payload is not valid JSON: " + cause);
-        }
-    }
-
-    static ObjectNode createObject() {
-        return MAPPER.createObjectNode();
-    }
-
-    static byte[] encodeObject(ObjectNode object) {
-        try {
-            return MAPPER.writeValueAsBytes(object);
-        } catch (JsonProcessingException e) {
-            throw new IllegalStateException("Cannot encode a JSON tree", e);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.protocol.mqtt;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.nio.charset.StandardCharsets;
@@ -85,7 +84,7 @@ public final class MqttBinding {
             case Downlink.UploadResponse response ->
                 createPublication(DOWN_READINGS, DownlinkJson.encodeUploadReply(response.reply()));
             case Downlink.ErrorReport error ->
-                createPublication(DOWN_ERROR, JsonFields.createObject().put("message", error.message()));
+                createPublication(DOWN_ERROR, new JsonObjectWriter().putField("message", error.message()));
         };
     }
 
@@ -110,7 +109,7 @@ public final class MqttBinding {
         return ownsTopic(topic) ? topic.substring(topicPrefix.length()) : "";
     }
 
-    private Publication createPublication(String topicSuffix, ObjectNode payload) {
-        return new Publication(topicPrefix + topicSuffix, JsonFields.encodeObject(payload));
+    private Publication createPublication(String topicSuffix, JsonObjectWriter payload) {
+        return new Publication(topicPrefix + topicSuffix, payload.encodeObject());
     }
 }

@@ -1,13 +1,13 @@
 package io.gridshed.protocol.mqtt;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncRequest;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The JSON form of the messages that a device publishes. */
 final class UplinkJson {
@@ -15,16 +15,16 @@ final class UplinkJson {
 
     private UplinkJson() {}
 
-    static ObjectNode encodeStatus(DeviceStatus status) {
-        return JsonFields.createObject()
-                .put("epoch", status.appliedSequenceNumber().epoch())
-                .put("index", status.appliedSequenceNumber().index())
-                .put("is_curtailing", status.isCurtailing())
-                .put("is_opted_out", status.isOptedOut())
-                .put("opt_out_counter", status.optOutCounter())
-                .put("energy_j", status.energyJoules())
-                .put("uptime_ms", status.uptimeMillis())
-                .put("power_w", status.hasPower() ? Integer.valueOf(status.powerWatts()) : null);
+    static JsonObjectWriter encodeStatus(DeviceStatus status) {
+        JsonObjectWriter json = new JsonObjectWriter()
+                .putField("epoch", status.appliedSequenceNumber().epoch())
+                .putField("index", status.appliedSequenceNumber().index())
+                .putField("is_curtailing", status.isCurtailing())
+                .putField("is_opted_out", status.isOptedOut())
+                .putField("opt_out_counter", status.optOutCounter())
+                .putField("energy_j", status.energyJoules())
+                .putField("uptime_ms", status.uptimeMillis());
+        return status.hasPower() ? json.putField("power_w", status.powerWatts()) : json.putNull("power_w");
     }
 
     /** A missing {@code power_w} is unknown, and must not count as zero load. */
@@ -41,13 +41,13 @@ final class UplinkJson {
                         : DeviceStatus.UNKNOWN_POWER);
     }
 
-    static ObjectNode encodeSync(Uplink.Sync sync) {
+    static JsonObjectWriter encodeSync(Uplink.Sync sync) {
         SyncRequest request = sync.request();
         return encodeStatus(request.status())
-                .put("request_id", sync.requestId())
-                .put("round_trip_ms", request.roundTripMillis())
-                .put("buffered_reading_count", request.bufferedReadingCount())
-                .put("node_list_version", Integer.toUnsignedLong(request.nodeListVersion()));
+                .putField("request_id", sync.requestId())
+                .putField("round_trip_ms", request.roundTripMillis())
+                .putField("buffered_reading_count", request.bufferedReadingCount())
+                .putField("node_list_version", Integer.toUnsignedLong(request.nodeListVersion()));
     }
 
     static Uplink.Sync decodeSync(JsonFields json) {
@@ -63,24 +63,25 @@ final class UplinkJson {
                         0));
     }
 
-    static ObjectNode encodeChunk(ReadingChunk chunk) {
-        ObjectNode json = JsonFields.createObject()
-                .put("interval_s", chunk.getIntervalSeconds())
-                .put("first_interval_start_ms", chunk.getFirstIntervalStartMillis());
-        ArrayNode readings = json.putArray("readings");
+    static JsonObjectWriter encodeChunk(ReadingChunk chunk) {
+        JsonObjectWriter json = new JsonObjectWriter()
+                .putField("interval_s", chunk.getIntervalSeconds())
+                .putField("first_interval_start_ms", chunk.getFirstIntervalStartMillis());
+        List<JsonObjectWriter> readings = new ArrayList<>();
         Reading previous = BEFORE_FIRST_READING;
         for (Reading reading : chunk.toReadings()) {
-            ObjectNode element = readings.addObject().put("energy_wh", reading.energyWattHours());
+            JsonObjectWriter element = new JsonObjectWriter().putField("energy_wh", reading.energyWattHours());
             if (reading.curtailedSeconds() != 0) {
-                element.put("curtailed_s", reading.curtailedSeconds());
+                element.putField("curtailed_s", reading.curtailedSeconds());
             }
             SequenceNumber applied = reading.appliedSequenceNumber();
             if (!applied.equals(previous.appliedSequenceNumber())) {
-                element.put("epoch", applied.epoch()).put("index", applied.index());
+                element.putField("epoch", applied.epoch()).putField("index", applied.index());
             }
+            readings.add(element);
             previous = reading;
         }
-        return json;
+        return json.putField("readings", readings);
     }
 
     /** Takes as many readings as fit one chunk. The reply's count tells the device where to continue. */

@@ -21,7 +21,9 @@ class UnknownPowerTest {
     @ValueSource(strings = {"", ",\"power_w\":null,\"energy_j\":null"})
     void readsAbsentJsonPowerAsUnknown(String fields) {
         assertThat(decodeStatus(fields)).isEqualTo(UNMETERED);
-        assertThat(UplinkJson.encodeStatus(UNMETERED).hasNonNull("power_w")).isFalse();
+        assertThat(JsonFields.parsePayload(UplinkJson.encodeStatus(UNMETERED).encodeObject())
+                        .hasField("power_w"))
+                .isFalse();
     }
 
     @Test
