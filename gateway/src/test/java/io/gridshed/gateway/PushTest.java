@@ -126,7 +126,7 @@ class PushTest {
         cell.devices.forEach(device -> device.agent.notifyLinkDown(cell.clock.getElapsedMillis()));
         cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
         cell.log.curtailAllDevices("E1");
-        cell.runFor(3000);
+        cell.runFor(500);
         TestDevice device = cell.devices.getLast();
         assertThat(device.agent.isCurtailing()).isFalse();
         cell.unreachableDeviceCount = 0;
@@ -143,18 +143,21 @@ class PushTest {
     }
 
     @Test
-    void postponesKeepalivesBrieflyDuringABurst() {
-        var cell = SimulatedCell.connectDevices(2000, Map.of("shard_count", 1));
+    void givesRequestsASmallShareOfABurstAndServesTheRestAfterIt() {
+        var cell = SimulatedCell.connectDevices(2000, Map.of("shard_count", 1, "initial_exchanges_per_s", 300));
         cell.runFor(30_000);
         cell.log.curtailAllDevices("E1");
         cell.runFor(200);
         long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
+        cell.transmissions.clear();
 
-        cell.runFor(1500);
-        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isEqualTo(syncCount);
+        cell.runFor(1200);
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS) - syncCount)
+                .isBetween(findPushes(cell).size() / 50L, findPushes(cell).size() / 20L);
 
-        cell.runFor(600);
-        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount + 250);
+        cell.runFor(1600);
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount + 400);
+        assertThat(cell.sumCounter(GatewayCounter.MESSAGES_OVERFLOWED)).isZero();
     }
 
     @Test

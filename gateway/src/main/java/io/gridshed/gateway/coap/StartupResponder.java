@@ -72,6 +72,11 @@ final class StartupResponder implements Worker {
     }
 
     @Override
+    public boolean isSaturated() {
+        return shard.isSaturated();
+    }
+
+    @Override
     public boolean runOnce() {
         boolean hasWork = shard.runOnce();
         if (recordingSource != null

@@ -5,7 +5,8 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
 
 /**
- * Admits devices to the backlog port as fast as the reading store drains, without state per device. Thread-safe.
+ * Gives each device with a backlog a start time, so that uploads take a fixed share of the node's link and no more than
+ * the reading store drains. It keeps no state per device. Thread-safe.
  *
  * <p>A device is charged for its whole buffer when it is admitted. It then has one chunk in flight, and each
  * acknowledgement permits the next, so a slow store also slows the devices that are already admitted.
@@ -13,57 +14,70 @@ import io.gridshed.protocol.message.UploadCredit;
 final class BacklogCreditAllocator {
     static final UploadCredit CONTINUATION = new UploadCredit(ReadingChunk.MAX_READING_COUNT, 0);
 
+    /** Uploads are long datagrams, and the leader of the readings log sends those of all nodes to every voter. */
+    private static final double LINK_FRACTION = 1.0 / 16;
+
     private static final int ESTIMATED_BYTES_PER_READING = 2;
+    private static final int ESTIMATED_READINGS_PER_DATAGRAM = 640;
 
     /** 48 hours of 60 s readings. A device that claims more cannot take the other devices' credit. */
     private static final int MAX_CHARGED_READING_COUNT = 2880;
 
-    /** The typical time from a grant until the store counts its bytes as queued. */
+    /** The typical time from an upload's start until the store counts its bytes as queued. */
     private static final double TRANSIT_MILLIS = 250;
-
-    /** Refused devices are told to ask again at most 20,000 times a second in total, however many there are. */
-    private static final double RETRY_SPACING_MILLIS = 0.05;
 
     private static final int MIN_RETRY_DELAY_MILLIS = 1000;
 
-    /** The time in which a node is asked by 1.2M devices. Further devices ask again at their next keepalive. */
-    private static final int MAX_RETRY_DELAY_MILLIS = 60_000;
+    /** A device that would wait longer asks again at its next keepalive. */
+    private static final int MAX_DELAY_MILLIS = 120_000;
 
     private final ReadingSink sink;
+    private final double spacingMillis;
     private double bytesInTransit;
     private long updateMillis;
+    private double nextStartMillis;
     private double lastRetryMillis;
 
-    BacklogCreditAllocator(ReadingSink sink) {
+    BacklogCreditAllocator(ReadingSink sink, int linkDatagramsPerSecond) {
         this.sink = sink;
+        spacingMillis = 1000 / (LINK_FRACTION * linkDatagramsPerSecond);
     }
 
     UploadCredit grantCredit(int bufferedReadingCount, long nowMillis) {
         return bufferedReadingCount <= UploadCredit.MAX_CURRENT_READING_COUNT
                 ? UploadCredit.NONE
-                : admitOrDefer(Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
+                : scheduleUpload(Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
     }
 
     /** Returns no credit, and the time after which the device asks again. */
     synchronized UploadCredit scheduleRetry(long nowMillis) {
-        double retryMillis =
-                Math.max(lastRetryMillis + RETRY_SPACING_MILLIS, (double) nowMillis + MIN_RETRY_DELAY_MILLIS);
-        if (retryMillis - nowMillis > MAX_RETRY_DELAY_MILLIS) {
+        double retryMillis = Math.max(lastRetryMillis + spacingMillis, (double) nowMillis + MIN_RETRY_DELAY_MILLIS);
+        if (retryMillis - nowMillis > MAX_DELAY_MILLIS) {
             return UploadCredit.NONE;
         }
         lastRetryMillis = retryMillis;
         return new UploadCredit(0, (int) (retryMillis - nowMillis));
     }
 
-    private synchronized UploadCredit admitOrDefer(int readingCount, long nowMillis) {
+    private synchronized UploadCredit scheduleUpload(int readingCount, long nowMillis) {
         if (nowMillis > updateMillis) {
             bytesInTransit *= Math.exp((updateMillis - nowMillis) / TRANSIT_MILLIS);
             updateMillis = nowMillis;
         }
-        if (bytesInTransit >= sink.getBacklogCreditBytes()) {
-            return scheduleRetry(nowMillis);
+        double delayMillis = Math.max(0, nextStartMillis - nowMillis);
+        if (delayMillis > MAX_DELAY_MILLIS) {
+            return UploadCredit.NONE;
         }
-        bytesInTransit += readingCount * ESTIMATED_BYTES_PER_READING;
-        return new UploadCredit(readingCount, 0);
+        // The schedule grows only while the store outruns it, and the store's present room says nothing of a later
+        // start.
+        if (delayMillis < TRANSIT_MILLIS) {
+            if (bytesInTransit >= sink.getBacklogCreditBytes()) {
+                return scheduleRetry(nowMillis);
+            }
+            bytesInTransit += readingCount * ESTIMATED_BYTES_PER_READING;
+        }
+        nextStartMillis =
+                nowMillis + delayMillis + spacingMillis * Math.ceilDiv(readingCount, ESTIMATED_READINGS_PER_DATAGRAM);
+        return new UploadCredit(readingCount, (int) delayMillis);
     }
 }

@@ -43,7 +43,7 @@ public final class GatewayCore {
                 settings.barrierIntervalMs(),
                 counters,
                 () -> wakeShards(WakeReason.BARRIER_COMPLETED));
-        credits = new BacklogCreditAllocator(dependencies.readingSink());
+        credits = new BacklogCreditAllocator(dependencies.readingSink(), settings.initialExchangesPerS());
         shards = WorkerGroup.createGroup(
                 new ShardLayout(settings.computeShardCount(processorCount), dependencies.observations()::isExpected),
                 slots -> createShard(dependencies, slots));
@@ -118,17 +118,30 @@ public final class GatewayCore {
         DeviceObservations observations = dependencies.observations();
         var sessions = new SessionStates(registry);
         var pushes = new PushScheduler(
-                settings, clock, barriers, counters, peerLiveness, shadows, observations, slots, sessions);
+                settings,
+                clock,
+                barriers,
+                counters,
+                _ -> peerLiveness.areAllPeersAlive(clock.getMonotonicMillis()) ? 0 : settings.standbyPushDelayMs() / 2,
+                shadows,
+                observations,
+                slots,
+                sessions);
+        var budget = new DatagramBudget(
+                (double) settings.initialExchangesPerS() / slots.getShardCount(),
+                pushes.getConfirmations(),
+                clock.getMonotonicMillis());
+        var grants = new SyncResponder.Grants(credits, budget);
         var nodeLists = new SyncResponder.NodeLists(dependencies.region(), dependencies.nodeLists());
         var handlers = new GatewayShard.Handlers(
                 pushes,
                 new SyncResponder(
-                        clock, barriers, counters, registry, shadows, nodeLists, credits, slots, sessions, pushes),
+                        clock, barriers, counters, registry, shadows, nodeLists, grants, slots, sessions, pushes),
                 new ObservationRecorder(
                         clock, counters, shadows, observations, dependencies.digestOutput(), slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, ReadingSink.Priority.CURRENT));
-        return new GatewayShard(settings, clock, barriers, counters, slots, sessions, handlers);
+        return new GatewayShard(settings, clock, barriers, counters, slots, sessions, budget, handlers);
     }
 
     private BacklogWorker createBacklogWorker(GatewayDependencies dependencies, DeviceSlots slots) {

@@ -16,7 +16,8 @@ import static io.gridshed.protocol.message.Limits.checkRange;
  * @param standbyPushDelayMs how long a standby waits for the primary's digest in {@link PushMode#DELAYED_STANDBY}
  * @param silentSessionS the time without a sync or upload after which a device gets only one push, as from a standby; it should
  *     exceed two keepalive intervals
- * @param maxPushesPerS the pace of a node's pushes, retransmissions included
+ * @param initialExchangesPerS the round trips that a node's link is assumed to carry before confirmations measure it
+ * @param maxPushesPerS an upper limit of a node's pushes, retransmissions included
  * @param deviceRequestsPerS the sustained rate of requests that a port of a node accepts from one device
  * @param deviceRequestBurst the number of requests that one device may send at once
  * @param maxMqttConnectionCount the number of MQTT connections above which a node refuses new ones, even if its open-file limit allows more
@@ -29,14 +30,15 @@ public record GatewaySettings(
         PushMode pushMode,
         int standbyPushDelayMs,
         int silentSessionS,
+        int initialExchangesPerS,
         int maxPushesPerS,
         int deviceRequestsPerS,
         int deviceRequestBurst,
         int maxMqttConnectionCount) {
     public static final String SECTION = "gateway";
 
-    public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(0, 1, 40, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 2, 20, 10_000_000);
+    public static final GatewaySettings DEFAULTS = new GatewaySettings(
+            0, 1, 40, 50, PushMode.DELAYED_STANDBY, 500, 65, 150_000, 100_000_000, 2, 20, 10_000_000);
 
     private static final int MAX_AUTOMATIC_SHARD_COUNT = 8;
 
@@ -59,6 +61,7 @@ public record GatewaySettings(
         checkArgument(pushMode != null, "push_mode is required (primary_only, delayed_standby or both)");
         checkRange("standby_push_delay_ms", standbyPushDelayMs, 0, 10_000);
         checkRange("silent_session_s", silentSessionS, 1, PushScheduler.EXPIRED_SESSION_SECONDS);
+        checkRange("initial_exchanges_per_s", initialExchangesPerS, 100, 100_000_000);
         checkRange("max_pushes_per_s", maxPushesPerS, 100, 100_000_000);
         checkRange("device_requests_per_s", deviceRequestsPerS, 1, 1000);
         checkRange("device_request_burst", deviceRequestBurst, 4, 10_000);

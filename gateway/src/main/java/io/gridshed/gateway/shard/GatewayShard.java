@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.observation.DenseSlots;
+import io.gridshed.gateway.shard.WeightedRoundRobin.TrafficClass;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SyncReply;
@@ -11,9 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Serves the devices of one shard, in strict order of priority: releases, confirmations and curtailments, syncs,
- * current readings. Only the requests of devices that may be missing a command share the thread with commands. Backlog, the fifth
- * priority, has {@link BacklogWorker}s.
+ * Serves the devices of one shard. It completes begun exchanges first, with their confirmations and replies, and shares
+ * one budget among the classes of new ones by weight. Backlog has {@link BacklogWorker}s.
  *
  * <p>A transport submits a task to one of the queues from any thread. The task runs inside {@link #runOnce},
  * authenticates its message and calls a {@code handle} method. All other methods belong to the shard's thread.
@@ -21,14 +21,11 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GatewayShard implements Worker {
     private static final int CONFIRMATION_QUEUE_CAPACITY = 1 << 16;
 
-    /** A change of this many commands in one shard is a burst. */
-    private static final int MIN_BURST_DEVICE_COUNT = 2000;
-
-    /**
-     * How long a burst postpones routine requests, which is less than their timeout. The shard itself may have time for
-     * them, but their replies would compete with the commands for links and processors (journal/burst-on-one-machine.md).
-     */
-    private static final int BURST_HOLD_MILLIS = 2000;
+    private static final int RELEASE_WEIGHT = 128;
+    private static final int CURTAILMENT_WEIGHT = 64;
+    private static final int HANDSHAKE_WEIGHT = 16;
+    private static final int REQUEST_WEIGHT = 2;
+    private static final int OFFLINE_PUSH_WEIGHT = 2;
 
     /** The parts that do the work which a shard schedules. */
     record Handlers(
@@ -38,7 +35,6 @@ public final class GatewayShard implements Worker {
             OptOutRecorder optOuts,
             UploadBatcher uploads) {}
 
-    private final GatewaySettings settings;
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
@@ -47,9 +43,9 @@ public final class GatewayShard implements Worker {
     private final TaskQueue confirmationQueue;
     private final RequestQueue requestQueue;
 
-    /** The requests of devices that have been away or lost their sessions. They may be missing a command, which no push can reach. */
-    private final RequestQueue urgentQueue;
-
+    private final RequestQueue handshakeQueue;
+    private final DatagramBudget budget;
+    private final WeightedRoundRobin trafficClasses;
     private final DeviceRateLimiter rateLimiter;
 
     /** Apart from the requests, so that a device which syncs too often can still confirm a release. */
@@ -62,7 +58,6 @@ public final class GatewayShard implements Worker {
     private final UploadBatcher uploads;
     private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
-    private long holdEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
     GatewayShard(
@@ -72,8 +67,9 @@ public final class GatewayShard implements Worker {
             GatewayCounters counters,
             DeviceSlots slots,
             SessionStates sessions,
+            DatagramBudget budget,
             Handlers handlers) {
-        this.settings = settings;
+        this.budget = budget;
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
@@ -81,7 +77,7 @@ public final class GatewayShard implements Worker {
         this.sessions = sessions;
         confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, counters);
         requestQueue = new RequestQueue(counters);
-        urgentQueue = new RequestQueue(counters);
+        handshakeQueue = new RequestQueue(counters);
         rateLimiter = new DeviceRateLimiter(settings, counters);
         confirmationRateLimiter = new DeviceRateLimiter(settings, counters);
         pushes = handlers.pushes();
@@ -90,6 +86,12 @@ public final class GatewayShard implements Worker {
         syncs = handlers.syncs();
         uploads = handlers.uploads();
         deferredRequests = new DeferredRequests(barriers, counters);
+        trafficClasses = new WeightedRoundRobin(
+                new TrafficClass(RELEASE_WEIGHT, pushes::sendReleases),
+                new TrafficClass(CURTAILMENT_WEIGHT, pushes::sendCurtailments),
+                new TrafficClass(HANDSHAKE_WEIGHT, handshakeQueue::runTasks),
+                new TrafficClass(REQUEST_WEIGHT, requestQueue::runTasks),
+                new TrafficClass(OFFLINE_PUSH_WEIGHT, pushes::sendToOfflineDevices));
     }
 
     public DeviceSlots getSlots() {
@@ -108,49 +110,45 @@ public final class GatewayShard implements Worker {
      * Returns the queue for a device's handshakes, syncs and current readings. Any thread may call this.
      *
      * @param deviceIndex negative for an unknown device
-     * @param isUrgent whether the transport knows that the device may be missing a command
+     * @param isUrgentHandshake whether this is the hello of a curtailed device, or completes any handshake
      */
-    public TaskQueue selectRequestQueue(int deviceIndex, boolean isUrgent) {
-        return (deviceIndex >= 0 && (isUrgent || isReturning(deviceIndex)) ? urgentQueue : requestQueue).getArrivals();
-    }
-
-    /** Such a device has short timeouts, and would give up its session if it had to wait for a burst. */
-    private boolean isReturning(int deviceIndex) {
-        int slot = slots.findSlot(deviceIndex);
-        return slot != DenseSlots.NOT_FOUND
-                && sessions.isReturning(slot, settings.silentSessionS() / 2, clock.getMonotonicMillis());
+    public TaskQueue selectRequestQueue(int deviceIndex, boolean isUrgentHandshake) {
+        return (deviceIndex >= 0 && isUrgentHandshake ? handshakeQueue : requestQueue).getArrivals();
     }
 
     @Override
     public boolean runOnce() {
         nowMillis = clock.getMonotonicMillis();
+        budget.advanceTo(nowMillis, pushes.canSendPush());
+        applyShadowChanges();
         pushes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
-        urgentQueue.advanceTo(nowMillis);
-        applyShadowChanges();
+        handshakeQueue.advanceTo(nowMillis);
         recorder.publishDigestIfDue(nowMillis);
         if (!barriers.hasCaughtUp()) {
             barriers.requestSyncBarrier();
         }
         deferredRequests.runDueHandlers();
-        boolean hadReplies = syncs.sendReplies(nowMillis);
-        boolean hadUrgentRequests = urgentQueue.runTasks();
-        return runNextBatch(hadUrgentRequests) || hadReplies || hadUrgentRequests;
+        boolean hadWork = confirmationQueue.runTasks();
+        hadWork |= syncs.sendReplies(nowMillis);
+        hadWork |= uploads.runOnce(nowMillis);
+        return startExchanges() > 0 || hadWork;
     }
 
-    private boolean runNextBatch(boolean hadUrgentRequests) {
-        if (pushes.sendReleases()) {
-            // Unread confirmations of releases would cause retransmissions.
-            confirmationQueue.runTasks();
-            return true;
+    /** While confirmations are due, the socket is read in full to find them. */
+    @Override
+    public boolean isSaturated() {
+        return requestQueue.isOverloaded() && !pushes.hasQueuedPushes();
+    }
+
+    /** Requests alone need no pacing, since the link that carried them also carries one reply for each. */
+    private int startExchanges() {
+        if (!pushes.canSendPush()) {
+            return trafficClasses.runBatch(BATCH_SIZE);
         }
-        boolean hadConfirmations = confirmationQueue.runTasks();
-        if (pushes.sendCurtailments() || hadConfirmations) {
-            return true;
-        }
-        // Uploads get a turn even while requests wait. Left unanswered, they would come back as more requests.
-        boolean hadRequests = !hadUrgentRequests && nowMillis >= holdEndMillis && requestQueue.runTasks();
-        return uploads.runOnce(nowMillis) || hadRequests;
+        int count = trafficClasses.runBatch(Math.min(BATCH_SIZE, budget.getTokenCount()));
+        budget.spendTokens(count);
+        return count;
     }
 
     /**
@@ -212,11 +210,6 @@ public final class GatewayShard implements Worker {
     private void applyShadowChanges() {
         RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
         if (deviceIndexes != null) {
-            // A hold is never extended, so that a series of rounds cannot starve the requests.
-            if (deviceIndexes.getCardinality() / slots.getShardCount() >= MIN_BURST_DEVICE_COUNT
-                    && nowMillis >= holdEndMillis + 2 * BURST_HOLD_MILLIS) {
-                holdEndMillis = nowMillis + BURST_HOLD_MILLIS;
-            }
             deviceIndexes.forEach((int deviceIndex) -> {
                 int slot = slots.findSlot(deviceIndex);
                 if (slot != DenseSlots.NOT_FOUND) {

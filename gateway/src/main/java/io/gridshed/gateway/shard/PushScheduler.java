@@ -8,7 +8,7 @@ import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Pushes to the devices of one shard whose command is newer than their confirmation.
@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class PushScheduler {
     private static final int UNKNOWN_ROUND_TRIP_MILLIS = 200;
-    private static final int MIN_TIMEOUT_MILLIS = 200;
+    private static final int MIN_TIMEOUT_MILLIS = 150;
 
     /** Covers the poll intervals and queues on both sides. */
     private static final int TIMEOUT_MARGIN_MILLIS = 50;
 
-    /** Random loss is far more common than congestion on a home link, so the first timeouts do not double. */
-    private static final int ATTEMPTS_BEFORE_BACKOFF = 3;
+    /** Random loss is far more common than congestion on a home link, so this many attempts have no backoff. */
+    private static final int EARLY_ATTEMPT_COUNT = 4;
+
+    /** A loss costs a slow link most, so such a link gets the early attempts before it can have answered. */
+    private static final int MAX_EARLY_TIMEOUT_MILLIS = 300;
 
     /** After these, the device gets its state from its next sync. */
     private static final int MAX_ATTEMPTS = 8;
@@ -32,33 +35,19 @@ final class PushScheduler {
     /** After this long without a sync, a device's address may belong to someone else. */
     static final int EXPIRED_SESSION_SECONDS = 600;
 
-    /** The most that the pace lets accumulate while the shard has nothing to send. */
-    private static final int MAX_BURST_MILLIS = 20;
-
-    /** The same while first pushes are queued, so that a shard that was descheduled catches up. */
-    private static final int MAX_CATCH_UP_MILLIS = 250;
-
-    /** Bounds the time of one call that finds nothing to send. */
-    private static final int MAX_EXAMINED_COUNT = 2048;
-
     private static final int RETRANSMISSION_TICK_MILLIS = 10;
-
-    /** A deferred retry is examined again after at most this long, because the queueing delay may have fallen. */
-    private static final int MAX_DEFERRAL_MILLIS = 150;
-
-    /** A primary that is alive retransmits by itself, and may merely be busier than its standby. */
-    private static final int LIVE_PRIMARY_DELAY_FACTOR = 4;
-
     private static final int PROBE_TICK_MILLIS = 500;
-    private static final byte BEFORE_STANDBY_DELAY = -1;
+
+    /** The attempt count of a new command. Each delay of a standby raises it, so a standby waits at most twice. */
+    private static final byte NEW_COMMAND = -2;
 
     /**
-     * @param retries retransmissions and delayed standby pushes, which follow {@code firsts} and need retry budget
-     * @param offlineRetries those to devices that are probably offline, which come last and have a budget of their own
+     * @param retries retransmissions and delayed standby pushes, which use only what {@code firsts} leave
+     * @param offlineRetries those to devices that are probably offline
      */
-    private record PushQueues(boolean needsBarrier, SlotQueue firsts, SlotQueue retries, SlotQueue offlineRetries) {
-        PushQueues(boolean needsBarrier) {
-            this(needsBarrier, new SlotQueue(), new SlotQueue(), new SlotQueue());
+    private record PushQueues(SlotQueue firsts, SlotQueue retries, SlotQueue offlineRetries) {
+        PushQueues() {
+            this(new SlotQueue(), new SlotQueue(), new SlotQueue());
         }
 
         boolean isEmpty() {
@@ -70,7 +59,7 @@ final class PushScheduler {
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
-    private final PeerLiveness peerLiveness;
+    private final IntUnaryOperator otherNodeSilenceMillis;
     private final DeviceSlots slots;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
@@ -78,31 +67,37 @@ final class PushScheduler {
     private final TimingWheel timers;
     private final TimingWheel probeTimers;
     private final BitSet dueProbes = new BitSet();
-    private final PushQueues releases = new PushQueues(false);
-    private final PushQueues curtailments = new PushQueues(true);
-    private final RetryBudget retryBudget;
+    private final PushQueues releases = new PushQueues();
+    private final PushQueues curtailments = new PushQueues();
+    private final ConfirmationMeter confirmations = new ConfirmationMeter();
 
-    /** Earns nothing, so that offline devices cannot use up what the devices of a failed primary need. */
-    private final RetryBudget offlineRetryBudget;
+    /** Enforces {@code max_pushes_per_s}. */
+    private final TokenBucket rateLimit = new TokenBucket();
 
-    private final QueueingDelayEstimator queueingDelay = new QueueingDelayEstimator();
-    private final double pushesPerMillisecond;
+    private final double maxPushesPerMillisecond;
 
     /** Per slot: whether a push is due. A queue entry without this is stale. */
     private boolean[] isDue = new boolean[0];
 
-    /** Per slot: the transmissions of the present command, or {@link #BEFORE_STANDBY_DELAY}. */
+    /** Per slot: the transmissions of the present command, or from {@link #NEW_COMMAND} to 0 before the first. */
     private byte[] attemptCounts = new byte[0];
 
-    private double pushAllowance;
     private long nowMillis;
+
+    /** The time of {@link #timers}. It lags by the confirmation delay, so that no queued push is sent again. */
+    private long timerMillis;
+
+    /** Whether curtailments may be sent until the next {@link #advanceTo}, and their write deadline. */
+    private boolean isSendWindowOpen;
+
+    private long sendWindowEndNanos;
 
     PushScheduler(
             GatewaySettings settings,
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            PeerLiveness peerLiveness,
+            IntUnaryOperator otherNodeSilenceMillis,
             ShadowTable shadows,
             DeviceObservations observations,
             DeviceSlots slots,
@@ -111,7 +106,7 @@ final class PushScheduler {
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
-        this.peerLiveness = peerLiveness;
+        this.otherNodeSilenceMillis = otherNodeSilenceMillis;
         this.shadows = shadows;
         this.observations = observations;
         this.slots = slots;
@@ -119,27 +114,31 @@ final class PushScheduler {
         nowMillis = clock.getMonotonicMillis();
         timers = new TimingWheel(RETRANSMISSION_TICK_MILLIS, nowMillis);
         probeTimers = new TimingWheel(PROBE_TICK_MILLIS, nowMillis);
-        pushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
-        retryBudget = new RetryBudget(pushesPerMillisecond);
-        offlineRetryBudget = new RetryBudget(pushesPerMillisecond);
+        timerMillis = nowMillis;
+        maxPushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
     }
 
-    /** Queues the retransmissions that are due, and adds to the allowance of pushes. */
+    ConfirmationMeter getConfirmations() {
+        return confirmations;
+    }
+
+    /** Queues the retransmissions that are due, and keeps the send window open while curtailments wait. */
     void advanceTo(long newMillis) {
-        boolean isBehind =
-                !releases.firsts().isEmpty() || !curtailments.firsts().isEmpty();
-        pushAllowance = Math.min(
-                pushAllowance + (newMillis - nowMillis) * pushesPerMillisecond,
-                Math.max(1, (isBehind ? MAX_CATCH_UP_MILLIS : MAX_BURST_MILLIS) * pushesPerMillisecond));
-        retryBudget.advanceBy(newMillis - nowMillis);
-        offlineRetryBudget.advanceBy(newMillis - nowMillis);
-        queueingDelay.advanceBy(newMillis - nowMillis);
+        rateLimit.refillTokens(newMillis - nowMillis, maxPushesPerMillisecond, hasQueuedPushes());
         nowMillis = newMillis;
-        timers.advanceTo(nowMillis, this::enqueueIfUnconfirmed);
+        timerMillis = Math.max(timerMillis, nowMillis - confirmations.getDelayMillis());
+        timers.advanceTo(timerMillis, this::enqueueIfUnconfirmed);
         probeTimers.advanceTo(nowMillis, slot -> {
             dueProbes.set(slot);
             enqueueSlot(slot);
         });
+        isSendWindowOpen = false;
+        if (!curtailments.isEmpty()) {
+            barriers.requestBarrier();
+            Barrier barrier = barriers.getNewestCompleted();
+            isSendWindowOpen = barrier.isSendWindowOpen(clock.getMonotonicNanos()) && clock.isRegionTimeValid();
+            sendWindowEndNanos = barrier.writeDeadlineNanos();
+        }
     }
 
     /** Pushes once after {@code delayMillis}, confirmed or not, as a sync asked. A delay of 0 cancels that. */
@@ -157,15 +156,14 @@ final class PushScheduler {
         if (sessions.getLink(slot) != null) {
             ensureCapacity(slot);
             timers.cancelTimer(slot);
-            attemptCounts[slot] = BEFORE_STANDBY_DELAY;
+            attemptCounts[slot] = NEW_COMMAND;
             enqueueIfUnconfirmed(slot);
         }
     }
 
     void handleCommandConfirmed(int slot) {
-        retryBudget.recordConfirmation();
-        if (slot < attemptCounts.length && attemptCounts[slot] > 0 && attemptCounts[slot] < MAX_ATTEMPTS) {
-            queueingDelay.recordConfirmation(slot, getRoundTripMillis(slot), nowMillis);
+        if (slot < attemptCounts.length && attemptCounts[slot] > 0 && attemptCounts[slot] <= EARLY_ATTEMPT_COUNT) {
+            confirmations.recordConfirmation(slot, getRoundTripMillis(slot), nowMillis);
         }
     }
 
@@ -174,7 +172,7 @@ final class PushScheduler {
         if (isUnconfirmed(getDeviceIndex(slot))) {
             ensureCapacity(slot);
             isDue[slot] = false;
-            recordAttempt(slot, 1);
+            recordAttempt(slot, 1, /* isFirstPush= */ false);
         }
     }
 
@@ -191,64 +189,59 @@ final class PushScheduler {
     /** Returns whether a push is queued, or follows within one timeout unless the device confirms first. */
     boolean isPushImminent(int slot) {
         return slot < isDue.length
-                && attemptCounts[slot] < ATTEMPTS_BEFORE_BACKOFF
+                && attemptCounts[slot] < EARLY_ATTEMPT_COUNT
                 && (isDue[slot] || timers.hasTimer(slot))
                 && isUnconfirmed(getDeviceIndex(slot));
     }
 
-    /** Sends one batch of releases, which need no barrier. Returns whether it did any work. */
-    boolean sendReleases() {
-        return sendPushes(releases, clock.getDefaultWriteDeadlineNanos());
+    boolean hasQueuedPushes() {
+        return !releases.isEmpty() || !curtailments.isEmpty();
     }
 
-    /** Sends one batch of curtailments if the send window is open. Returns whether it did any work. */
-    boolean sendCurtailments() {
-        if (curtailments.isEmpty()) {
-            return false;
-        }
-        barriers.requestBarrier();
-        Barrier barrier = barriers.getNewestCompleted();
-        return barrier.isSendWindowOpen(clock.getMonotonicNanos())
-                && clock.isRegionTimeValid()
-                && sendPushes(curtailments, barrier.writeDeadlineNanos());
+    /** Returns whether a push waits for nothing but its turn. A release needs no barrier. */
+    boolean canSendPush() {
+        return (!releases.isEmpty() || (isSendWindowOpen && !curtailments.isEmpty())) && rateLimit.getTokenCount() > 0;
     }
 
-    private boolean sendPushes(PushQueues queues, long writeDeadlineNanos) {
-        if (!queues.firsts().isEmpty()) {
-            return sendBatch(queues.firsts(), null, queues.needsBarrier(), writeDeadlineNanos);
-        }
-        return queues.retries().isEmpty()
-                ? sendBatch(queues.offlineRetries(), offlineRetryBudget, queues.needsBarrier(), writeDeadlineNanos)
-                : sendBatch(queues.retries(), retryBudget, queues.needsBarrier(), writeDeadlineNanos);
+    /** Each of the three send methods sends at most {@code maxCount} pushes, and returns how many. */
+    int sendReleases(int maxCount) {
+        return sendPushes(releases.firsts(), releases.retries(), maxCount);
     }
 
-    private boolean sendBatch(
-            SlotQueue queue, @Nullable RetryBudget budget, boolean hasBarrier, long writeDeadlineNanos) {
-        int allowedCount = (int) Math.min(pushAllowance, Worker.BATCH_SIZE);
-        if (budget != null) {
-            allowedCount = Math.min(allowedCount, budget.getTokenCount());
-        }
-        if (queue.isEmpty() || allowedCount < 1) {
-            return false;
+    int sendCurtailments(int maxCount) {
+        return isSendWindowOpen ? sendPushes(curtailments.firsts(), curtailments.retries(), maxCount) : 0;
+    }
+
+    int sendToOfflineDevices(int maxCount) {
+        return isSendWindowOpen
+                ? sendPushes(releases.offlineRetries(), curtailments.offlineRetries(), maxCount)
+                : sendPushes(releases.offlineRetries(), maxCount);
+    }
+
+    private int sendPushes(SlotQueue firstQueue, SlotQueue secondQueue, int maxCount) {
+        int sentCount = sendPushes(firstQueue, maxCount);
+        return sentCount + sendPushes(secondQueue, maxCount - sentCount);
+    }
+
+    private int sendPushes(SlotQueue queue, int maxCount) {
+        int allowedCount = Math.min(maxCount, rateLimit.getTokenCount());
+        if (queue.isEmpty() || allowedCount == 0) {
+            return 0;
         }
         long regionTimeMillis = clock.getRegionTimeMillis();
+        long releaseDeadlineNanos = clock.getDefaultWriteDeadlineNanos();
         int sentCount = 0;
-        for (int examinedCount = 0;
-                examinedCount < MAX_EXAMINED_COUNT && sentCount < allowedCount && !queue.isEmpty();
-                examinedCount++) {
+        while (sentCount < allowedCount && !queue.isEmpty()) {
             int slot = queue.removeSlot();
-            if (isDue[slot] && trySendPush(slot, hasBarrier, regionTimeMillis, writeDeadlineNanos)) {
+            if (isDue[slot] && trySendPush(slot, regionTimeMillis, releaseDeadlineNanos)) {
                 sentCount++;
             }
         }
-        pushAllowance -= sentCount;
-        if (budget != null) {
-            budget.spendTokens(sentCount);
-        }
-        return true;
+        rateLimit.spendTokens(sentCount);
+        return sentCount;
     }
 
-    private boolean trySendPush(int slot, boolean hasBarrier, long regionTimeMillis, long writeDeadlineNanos) {
+    private boolean trySendPush(int slot, long regionTimeMillis, long releaseDeadlineNanos) {
         isDue[slot] = false;
         int deviceIndex = getDeviceIndex(slot);
         DeviceLink link = sessions.getLink(slot);
@@ -265,12 +258,9 @@ final class PushScheduler {
         if (isStandby && !isProbe && deferStandbyPush(slot)) {
             return false;
         }
-        if (!isProbe && deferRetry(slot)) {
-            return false;
-        }
         DesiredState state = shadows.getDesiredState(deviceIndex);
         if (state.isCurtailment()) {
-            if (!hasBarrier) {
+            if (!isSendWindowOpen) {
                 enqueueIfUnconfirmed(slot);
                 return false;
             }
@@ -282,53 +272,42 @@ final class PushScheduler {
         link.sendPush(
                 deviceIndex,
                 new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
-                writeDeadlineNanos);
+                state.isCurtailment() ? sendWindowEndNanos : releaseDeadlineNanos);
         if (isProbe && !isUnconfirmed(deviceIndex)) {
             counters.incrementCount(GatewayCounter.PUSHES_PROBE);
             return true;
         }
         int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
         countPush(isStandby, attemptCount);
-        recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount);
+        recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount, attemptCounts[slot] == NEW_COMMAND && !isSilent);
         return true;
     }
 
     /**
-     * Returns whether a standby must not push now. Its delay starts when the slot reaches the head of the queue, not at
-     * the commit: all nodes work through the same order at about the same rate, so that is when the primary sends.
+     * Returns whether a standby leaves the push to a primary that has not been silent for the standby delay. Its waits
+     * start at the head of the queue: all nodes work through the same order, so that is when the primary sends.
      */
     private boolean deferStandbyPush(int slot) {
-        if (attemptCounts[slot] != BEFORE_STANDBY_DELAY || settings.pushMode() == PushMode.BOTH) {
-            return false;
+        if (attemptCounts[slot] >= 0 || settings.pushMode() != PushMode.DELAYED_STANDBY) {
+            return attemptCounts[slot] < 0 && settings.pushMode() == PushMode.PRIMARY_ONLY;
         }
-        if (settings.pushMode() == PushMode.DELAYED_STANDBY) {
-            attemptCounts[slot] = 0;
-            queueingDelay.recordTimeoutStart(slot, nowMillis);
-            timers.scheduleTimer(slot, settings.standbyPushDelayMs());
+        int remainingMillis = settings.standbyPushDelayMs() - otherNodeSilenceMillis.applyAsInt(getDeviceIndex(slot));
+        if (remainingMillis > 0) {
+            attemptCounts[slot]++;
+            scheduleTimer(slot, remainingMillis);
         }
-        return true;
-    }
-
-    /** Returns whether the previous push, or the primary's, is probably still queued, and then restarts the timer. */
-    private boolean deferRetry(int slot) {
-        if (attemptCounts[slot] == BEFORE_STANDBY_DELAY || attemptCounts[slot] >= MAX_ATTEMPTS) {
-            return false;
-        }
-        int remainingMillis = queueingDelay.getRemainingMillis(slot, computeTimeoutMillis(slot), nowMillis);
-        if (remainingMillis <= RETRANSMISSION_TICK_MILLIS) {
-            return false;
-        }
-        timers.scheduleTimer(slot, Math.min(remainingMillis, MAX_DEFERRAL_MILLIS));
-        return true;
+        return remainingMillis > 0;
     }
 
     private int computeTimeoutMillis(int slot) {
-        if (attemptCounts[slot] == 0) {
-            return settings.standbyPushDelayMs()
-                    * (peerLiveness.areAllPeersAlive(nowMillis) ? LIVE_PRIMARY_DELAY_FACTOR : 1);
-        }
-        int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, 2 * getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
-        return timeoutMillis << Math.max(0, attemptCounts[slot] - ATTEMPTS_BEFORE_BACKOFF);
+        int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
+        return attemptCounts[slot] < EARLY_ATTEMPT_COUNT
+                ? Math.min(timeoutMillis, MAX_EARLY_TIMEOUT_MILLIS)
+                : timeoutMillis << (attemptCounts[slot] - EARLY_ATTEMPT_COUNT + 1);
+    }
+
+    private void scheduleTimer(int slot, int delayMillis) {
+        timers.scheduleTimer(slot, delayMillis + (int) (nowMillis - timerMillis));
     }
 
     private int getRoundTripMillis(int slot) {
@@ -336,11 +315,11 @@ final class PushScheduler {
         return roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis;
     }
 
-    private void recordAttempt(int slot, int attemptCount) {
+    private void recordAttempt(int slot, int attemptCount, boolean isFirstPush) {
         attemptCounts[slot] = (byte) attemptCount;
         if (attemptCount < MAX_ATTEMPTS) {
-            queueingDelay.recordTimeoutStart(slot, nowMillis);
-            timers.scheduleTimer(slot, computeTimeoutMillis(slot));
+            confirmations.recordPush(slot, isFirstPush, getRoundTripMillis(slot), nowMillis);
+            scheduleTimer(slot, computeTimeoutMillis(slot));
         }
     }
 
@@ -359,11 +338,10 @@ final class PushScheduler {
     private void enqueueSlot(int slot) {
         isDue[slot] = true;
         PushQueues queues = shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases;
-        boolean isFirst = attemptCounts[slot] == BEFORE_STANDBY_DELAY || dueProbes.get(slot);
-        if (isFirst) {
-            queues.firsts().addSlot(slot);
-        } else if (attemptCounts[slot] > ATTEMPTS_BEFORE_BACKOFF || isSilent(slot)) {
+        if (attemptCounts[slot] >= EARLY_ATTEMPT_COUNT || isSilent(slot)) {
             queues.offlineRetries().addSlot(slot);
+        } else if (attemptCounts[slot] == NEW_COMMAND) {
+            queues.firsts().addSlot(slot);
         } else {
             queues.retries().addSlot(slot);
         }

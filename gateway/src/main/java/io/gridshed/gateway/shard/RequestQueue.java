@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.message.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 
@@ -14,7 +15,7 @@ final class RequestQueue {
     static final int MAX_ORDERED_DELAY_MILLIS = 200;
 
     /** By then the device has sent the request again, and the status in this copy is out of date. */
-    static final int MAX_DELAY_MILLIS = 4500;
+    static final int MAX_DELAY_MILLIS = Limits.REQUEST_LIFETIME_MILLIS;
 
     private static final int ARRIVAL_CAPACITY = 1 << 14;
 
@@ -43,14 +44,18 @@ final class RequestQueue {
         }
     }
 
-    /** Runs one batch of tasks, and returns whether there was any. */
-    boolean runTasks() {
-        int taskCount = Math.min(tasks.size(), Worker.BATCH_SIZE);
-        boolean isOverloaded = getOldestDelayMillis() > MAX_ORDERED_DELAY_MILLIS;
+    boolean isOverloaded() {
+        return getOldestDelayMillis() > MAX_ORDERED_DELAY_MILLIS;
+    }
+
+    /** Runs at most {@code maxCount} tasks, and returns how many. */
+    int runTasks(int maxCount) {
+        int taskCount = Math.min(tasks.size(), maxCount);
+        boolean isOverloaded = isOverloaded();
         for (int index = 0; index < taskCount; index++) {
             (isOverloaded ? removeNewestTask() : removeOldestTask()).run();
         }
-        return taskCount > 0;
+        return taskCount;
     }
 
     private void addTask(Runnable task) {

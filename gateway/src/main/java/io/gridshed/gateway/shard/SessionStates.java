@@ -3,7 +3,6 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SyncRequest;
-import io.gridshed.protocol.message.UploadCredit;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +13,9 @@ final class SessionStates {
     private @Nullable DeviceLink[] links = new DeviceLink[0];
     private boolean[] isPrimary = new boolean[0];
 
-    /** Whether the last sync was the first since a boot or an outage, or reported a backlog. */
-    private boolean[] isCatchingUp = new boolean[0];
-
     private char[] roundTripMillis = new char[0];
     private int[] contactTimeSeconds = new int[0];
+    private int sessionCount;
 
     /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
     private int[] optOutReports = new int[0];
@@ -34,11 +31,10 @@ final class SessionStates {
         ensureCapacity(slot);
         // Storing an unchanged reference would still make the garbage collector scan its card.
         if (!link.equals(links[slot])) {
+            sessionCount += links[slot] == null ? 1 : 0;
             links[slot] = link;
         }
         isPrimary[slot] = request.isPrimary();
-        isCatchingUp[slot] = request.roundTripMillis() == 0
-                || request.bufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
         roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
         recordContact(slot, nowMillis);
     }
@@ -91,17 +87,9 @@ final class SessionStates {
         return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
     }
 
-    /**
-     * Returns whether the device has been silent for over {@code silentSeconds}, or is still catching up. Any thread may
-     * call this, and may see an older sync than the last.
-     */
-    boolean isReturning(int slot, int silentSeconds, long nowMillis) {
-        boolean[] flags = isCatchingUp;
-        int[] times = contactTimeSeconds;
-        if (slot >= flags.length || slot >= times.length) {
-            return false;
-        }
-        return flags[slot] || (times[slot] != 0 && (int) (nowMillis / 1000) - times[slot] > silentSeconds);
+    /** Returns the number of devices that have synced. */
+    int getSessionCount() {
+        return sessionCount;
     }
 
     private void ensureCapacity(int slot) {
@@ -109,7 +97,6 @@ final class SessionStates {
             int capacity = ShardLayout.computeCapacity(slot);
             links = Arrays.copyOf(links, capacity);
             isPrimary = Arrays.copyOf(isPrimary, capacity);
-            isCatchingUp = Arrays.copyOf(isCatchingUp, capacity);
             roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
             contactTimeSeconds = Arrays.copyOf(contactTimeSeconds, capacity);
             optOutReports = Arrays.copyOf(optOutReports, capacity);

@@ -26,6 +26,9 @@ final class SyncResponder {
 
     record NodeLists(String ownRegion, Map<String, NodeList> byRegion) {}
 
+    /** The sources of the two permissions in a reply. */
+    record Grants(BacklogCreditAllocator credits, DatagramBudget budget) {}
+
     private record PendingSync(
             int deviceIndex,
             SyncRequest request,
@@ -37,7 +40,7 @@ final class SyncResponder {
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
     private final NodeLists nodeLists;
-    private final BacklogCreditAllocator credits;
+    private final Grants grants;
     private final DeviceSlots slots;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
@@ -55,7 +58,7 @@ final class SyncResponder {
             DeviceRegistry registry,
             ShadowTable shadows,
             NodeLists nodeLists,
-            BacklogCreditAllocator credits,
+            Grants grants,
             DeviceSlots slots,
             SessionStates sessions,
             PushScheduler pushes) {
@@ -65,7 +68,7 @@ final class SyncResponder {
         this.registry = registry;
         this.shadows = shadows;
         this.nodeLists = nodeLists;
-        this.credits = credits;
+        this.grants = grants;
         this.slots = slots;
         this.sessions = sessions;
         this.pushes = pushes;
@@ -150,13 +153,14 @@ final class SyncResponder {
             return false;
         }
         UploadCredit credit = request.isPrimary()
-                ? credits.grantCredit(request.bufferedReadingCount(), nowMillis)
+                ? grants.credits().grantCredit(request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
         var reply = new SyncReply.Current(
                 regionTimeMillis,
                 new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
                 credit,
-                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList);
+                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList,
+                grants.budget().computeRequestIntervalMillis(sessions.getSessionCount()));
         sync.responder()
                 .sendReply(
                         reply,

@@ -11,4 +11,12 @@ public interface Worker {
      * @return true if the driver must call again at once; otherwise it calls within a few milliseconds
      */
     boolean runOnce();
+
+    /**
+     * Returns whether the driver should read only {@link #BATCH_SIZE} datagrams before the next call. The worker would
+     * drop the others, and the kernel drops them for less.
+     */
+    default boolean isSaturated() {
+        return false;
+    }
 }

@@ -105,7 +105,8 @@ final class WorkerThread implements AutoCloseable {
 
     /** Returns whether the socket is empty. */
     private boolean readSocket() {
-        for (int readCount = 0; readCount < MAX_READS_PER_PASS; readCount++) {
+        int maxReadCount = worker.isSaturated() ? 1 : MAX_READS_PER_PASS;
+        for (int readCount = 0; readCount < maxReadCount; readCount++) {
             int count = socket.receiveDatagrams(input);
             receivedCount += count;
             counters.addCount(GatewayCounter.DATAGRAMS_RECEIVED, count);

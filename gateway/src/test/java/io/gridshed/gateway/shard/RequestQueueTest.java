@@ -16,10 +16,10 @@ class RequestQueueTest {
         submitRequest(1, 0);
         submitRequest(2, RequestQueue.MAX_ORDERED_DELAY_MILLIS);
 
-        assertThat(queue.runTasks()).isTrue();
+        assertThat(queue.runTasks(10)).isEqualTo(2);
 
         assertThat(executedNumbers).containsExactly(1, 2);
-        assertThat(queue.runTasks()).isFalse();
+        assertThat(queue.runTasks(10)).isZero();
     }
 
     @Test
@@ -28,7 +28,7 @@ class RequestQueueTest {
         submitRequest(2, 1);
         submitRequest(3, RequestQueue.MAX_ORDERED_DELAY_MILLIS + 1);
 
-        queue.runTasks();
+        queue.runTasks(10);
 
         assertThat(executedNumbers).containsExactly(3, 2, 1);
     }
@@ -38,7 +38,7 @@ class RequestQueueTest {
         submitRequest(1, 0);
         submitRequest(2, RequestQueue.MAX_DELAY_MILLIS + 1);
 
-        queue.runTasks();
+        queue.runTasks(10);
 
         assertThat(executedNumbers).containsExactly(2);
         assertThat(counters.getCount(GatewayCounter.MESSAGES_OVERFLOWED)).isEqualTo(1);
@@ -50,7 +50,7 @@ class RequestQueueTest {
             submitRequest(number, 0);
         }
 
-        queue.runTasks();
+        queue.runTasks(10);
 
         assertThat(executedNumbers).startsWith(1, 2);
         assertThat(counters.getCount(GatewayCounter.MESSAGES_OVERFLOWED)).isEqualTo(1);

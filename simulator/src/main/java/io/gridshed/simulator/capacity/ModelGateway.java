@@ -129,9 +129,7 @@ final class ModelGateway implements ControlReplica {
 
     private static GatewaySettings scaleSettings(int scale) {
         ObjectNode tree = Mappers.JSON.valueToTree(GatewaySettings.DEFAULTS);
-        for (String key : List.of("max_pushes_per_s")) {
-            tree.put(key, tree.get(key).intValue() / scale);
-        }
+        tree.put("initial_exchanges_per_s", GatewaySettings.DEFAULTS.initialExchangesPerS() / scale);
         return Mappers.JSON.convertValue(tree, GatewaySettings.class);
     }
 
@@ -144,7 +142,7 @@ final class ModelGateway implements ControlReplica {
         var program = new ModelThread.Program() {
             @Override
             public int getReceiveLimit() {
-                return 4 * Worker.BATCH_SIZE;
+                return (worker.isSaturated() ? 1 : 4) * Worker.BATCH_SIZE;
             }
 
             @Override
