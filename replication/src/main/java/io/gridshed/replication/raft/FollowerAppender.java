@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import org.apache.ratis.util.AwaitForSignal;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,14 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** A leader's sender to one follower, which also announces commits at once and notices a follower's lost entries. */
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
-    private static final long ACTIVE_PERIOD_MILLIS = 10;
-    private static final long ACTIVE_POLL_MILLIS = 5;
-    private static final long IDLE_POLL_MILLIS = 100;
+    
 
-    private final SnapshotStore snapshots;
+    private final AwaitForSignal wakeUp = new LatchedSignal();
+private final SnapshotStore snapshots;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile long announcedCommitIndex = NO_INDEX;
-    private volatile Timestamp lastProgressTime = Timestamp.currentTime();
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
 
     FollowerAppender(
@@ -56,23 +55,23 @@ final class FollowerAppender extends GrpcLogAppender {
         return isCommitUnannounced ? 0 : super.getHeartbeatWaitTimeMs();
     }
 
-    /**
-     * Corrects two defects of the superclass. It does not wait at all while a follower is unreachable, which occupies a
-     * core. And it loses a wake-up that comes just before its wait, which delays an entry until the next heartbeat.
-     */
-    @Override
-    public long getWaitTimeMs() {
-        long waitMillis = hasAppendEntries() ? super.getWaitTimeMs() : getHeartbeatWaitTimeMs();
-        boolean isActive = lastProgressTime.elapsedTimeMs() < ACTIVE_PERIOD_MILLIS;
-        return Math.min(waitMillis, isActive ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS);
-    }
+    /** The superclass loses a wake-up that comes just before its wait, which delays an entry until the next heartbeat. */
+@Override
+public AwaitForSignal getEventAwaitForSignal() {
+return wakeUp;
+}
+
+/** The superclass does not wait at all while a follower is unreachable, which occupies a core. */
+@Override
+public long getWaitTimeMs() {
+return hasAppendEntries() ? super.getWaitTimeMs() : getHeartbeatWaitTimeMs();
+}
 
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
         AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-        if (request != null && (request.getEntriesCount() > 0 || request.getLeaderCommit() > announcedCommitIndex)) {
-            lastProgressTime = Timestamp.currentTime();
+        if (request != null) {
             announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
         }
         return request;

@@ -532,7 +532,7 @@ public final class RaftLog implements ReplicatedLog {
 
     private final class AdapterListener implements StateMachineAdapter.Listener {
         @Override
-        public void onEntryApplied() {
+        public void onEntryCommitted() {
             // Wakes the senders so that they announce the new commit index.
             transport.getAppenders().forEach(FollowerAppender::notifyLogAppender);
         }

@@ -44,7 +44,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     /** Callbacks on threads of Ratis, which may hold its locks. They must not block. */
     interface Listener {
-        void onEntryApplied();
+        void onEntryCommitted();
 
         void onLeaderChange();
 
@@ -113,6 +113,8 @@ final class StateMachineAdapter extends BaseStateMachine {
             if (isValid && envelope.hasPayload()) {
                 byte[] payload = new byte[data.remaining()];
                 data.get(payload);
+// Followers then apply the entry at the same time as the leader, instead of after it.
+listener.onEntryCommitted();
                 result = stateMachine.applyEntry(entry.getIndex(), payload);
                 schedule.recordEntry(payload.length);
             }
@@ -139,7 +141,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private void recordAppliedEntry(TermIndex entry) {
         setLastAppliedTermIndex(entry);
-        listener.onEntryApplied();
+        listener.onEntryCommitted();
         if (proposals.advanceAppliedTerm(entry.getTerm())) {
             listener.onLeaderChange();
         }
