@@ -1,5 +1,8 @@
 package io.gridshed.center;
 
+import io.gridshed.protocol.message.DeviceType;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,7 +79,8 @@ class ReconciliationTest {
     private final Closer closer = Closer.create();
     private NodeContext context;
     private InMemoryLog log;
-    private Reconciler reconciler;
+    private CenterReplica leaderReplica;
+private Reconciler reconciler;
     private CenterServices services;
     /** The same state, with timeouts for requests that are expected to stay pending or be refused. */
     private CenterServices shortTimeoutServices;
@@ -102,7 +106,8 @@ class ReconciliationTest {
 
     @AfterEach
     void stopCenter() throws IOException {
-        north.exemptionsInEffect.complete(null);
+        south.quotesReady.complete(null);
+north.exemptionsInEffect.complete(null);
         closer.close();
     }
 
@@ -148,6 +153,47 @@ class ReconciliationTest {
     }
 
     @Test
+void givesARegionThatNeverQuotesAShareOfAnEmergencyByItsStandingQuote() {
+south.capacityWatts = 3e6;
+south.quotesReady = new CompletableFuture<>();
+
+assertThat(createEmergency(services, Scope.ALL).effectiveRegions()).containsExactly("north", "south");
+assertThat(south.events.get("E1").getTargetWatts()).isEqualTo(750_000);
+}
+
+@Test
+void keepsAnOverloadedRegionInAnEmergencyOfANarrowScope() {
+south.isSheddingQuotes = true;
+
+assertThat(createEmergency(services, new Scope(null, null, null, List.of(DeviceType.BATTERY))).effectiveRegions()).containsExactly("north", "south");
+}
+
+@Test
+void leavesACutOffRegionOutOfAnEmergencyDespiteItsStandingQuote() {
+south.isReachable = false;
+CenterServices center = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
+
+assertThat(createEmergency(center, Scope.ALL).refusedRegions()).containsExactly("south");
+}
+
+@Test
+void reviewsTheSharesOfManyEventsWithoutWaitingForEachStatus() {
+for (int i = 0; i < 10; i++) {
+var _ = services.events().createEvent(createCaller("create-" + i), EventRequest.createRequest("E" + i, Scope.ALL, 1, Instant.now().plusSeconds(3600)));
+}
+reconciler.close();
+var concurrentCalls = new CountDownLatch(10);
+south.beforeEventStatus = () -> {
+concurrentCalls.countDown();
+Uninterruptibles.awaitUninterruptibly(concurrentCalls);
+};
+south.capacityWatts = 250_000;
+startReconciler(new RegionLinks(context, LONG_TIMEOUT));
+
+waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 200_000));
+}
+
+@Test
     void answersAPollFromEarlierFiguresUntilAChangeIsAcknowledged() {
         createEvent();
         Duration maxAge = Duration.ofHours(1);
@@ -463,9 +509,8 @@ class ReconciliationTest {
         var replica = CenterReplica.createReplica(
                 stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, LONG_TIMEOUT);
-        reconciler = Reconciler.startReconciler(
-                new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()), replica, links, Duration.ofMillis(50));
-        closer.register(reconciler::close);
+        leaderReplica = replica;
+startReconciler(links);
         services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
         shortTimeoutServices = CenterServices.createServices(
                 context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
@@ -489,7 +534,16 @@ class ReconciliationTest {
         return reports.getLast();
     }
 
-    private void createEvent() {
+    private void startReconciler(RegionLinks links) {
+reconciler = Reconciler.startReconciler(new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()), leaderReplica, links, Duration.ofMillis(50));
+closer.register(reconciler::close);
+}
+
+private static OperationResponse createEmergency(CenterServices center, Scope scope) {
+return center.events().createEvent(createCaller("create"), new EventRequest("E1", null, scope, 1.0, null, Instant.now().plusSeconds(3600), null, null, null, 100, null));
+}
+
+private void createEvent() {
         EventRequest request =
                 EventRequest.createRequest("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
         assertThat(services.events()

@@ -31,7 +31,9 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
-    volatile Runnable beforeChange = () -> {};
+    volatile CompletableFuture<Void> quotesReady = CompletableFuture.completedFuture(null);
+volatile Runnable beforeEventStatus = () -> {};
+volatile Runnable beforeChange = () -> {};
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile double capacityWatts = 1e6;
@@ -45,7 +47,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
         sendResponse(
                 observer,
                 () -> RegionStatus.newBuilder()
-                        .setCellId("cell")
+                        .setCellId("cell").setStandingQuote(CapacityQuote.newBuilder().setCapacityWatts(capacityWatts))
                         .setAppliedIndex(appliedIndex.get())
                         .setEpoch(
                                 appliedChanges.isEmpty()
@@ -60,7 +62,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
-        if (isSheddingQuotes) {
+        quotesReady.join();
+if (isSheddingQuotes) {
             observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
             return;
         }
@@ -106,7 +109,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
-        if (isEventStatusFailing) {
+        beforeEventStatus.run();
+if (isEventStatusFailing) {
             observer.onError(Status.INTERNAL.asException());
             return;
         }

@@ -1,5 +1,6 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.core.region.proto.EventScope;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.EventPriorities;
@@ -39,8 +40,14 @@ public final class RegionLink {
     /** After this delay a call also goes to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
-    /** The same for quotes and deliveries, which are part of reach time. A repeated delivery costs one small entry. */
-    private static final Duration DISPATCH_HEDGE_DELAY = Duration.ofMillis(120);
+    /** The same for deliveries, which are part of reach time. A repeated delivery costs one small entry. */
+private static final Duration DELIVERY_HEDGE_DELAY = Duration.ofMillis(120);
+
+/** The same for an event's quotes. Every region waits for the slowest, and the node that answers gets the delivery. */
+private static final Duration QUOTE_HEDGE_DELAY = Duration.ofMillis(50);
+
+/** How long an emergency of the whole region waits for a quote before the standing quote takes its place. */
+private static final Duration EMERGENCY_QUOTE_TIMEOUT = Duration.ofMillis(150);
 
     /** A registry change may be large or wait for devices, and each hedged copy costs a log entry. */
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(2);
@@ -95,10 +102,7 @@ public final class RegionLink {
     public RegionStatus fetchStatus() {
         long sentNanos = timeSource.getMonotonicNanos();
         try {
-            RegionStatus status = Futures.awaitResult(callRegion(
-                    callTimeout,
-                    HEDGE_DELAY,
-                    stub -> stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance())));
+            RegionStatus status = Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, RegionLink::requestStatus));
             if (!isRecent(lastContact)) {
                 contactStartNanos = timeSource.getMonotonicNanos();
             }
@@ -111,10 +115,10 @@ public final class RegionLink {
         }
     }
 
-    public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-        return queryRegion(
-                EventPriorities.isPreview(spec) ? HEDGE_DELAY : DISPATCH_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
-    }
+    /** An answer proves that the region had a quorum after this call. */
+public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
+return EventPriorities.isEmergency(spec) && !EventPriorities.isPreview(spec) && !isCutOff ? fetchEmergencyQuote(spec) : requestQuote(spec);
+}
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
     public CompletableFuture<RegionEventStatus> fetchEventStatus(String eventId, int afterRound) {
@@ -146,7 +150,7 @@ public final class RegionLink {
     }
 
     DeliverEventResponse deliverEvent(EventSpec spec) {
-        return Futures.awaitResult(callRegion(callTimeout, DISPATCH_HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
+        return Futures.awaitResult(callRegion(callTimeout, DELIVERY_HEDGE_DELAY, stub -> stub.deliverEvent(spec)));
     }
 
     CompletableFuture<ControlResult> applyChange(RegistryChange change) {
@@ -160,7 +164,38 @@ public final class RegionLink {
         return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
     }
 
-    /** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
+    private CompletableFuture<CapacityQuote> requestQuote(EventSpec spec) {
+return queryRegion(EventPriorities.isPreview(spec) ? HEDGE_DELAY : QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
+}
+
+/**
+ * Keeps a region that is too busy to quote in the emergency. A status call proves the quorum as well and needs no
+ * scan, and rebalancing corrects a share that rests on the standing quote.
+ */
+private CompletableFuture<CapacityQuote> fetchEmergencyQuote(EventSpec spec) {
+CompletableFuture<RegionStatus> status = queryRegion(QUOTE_HEDGE_DELAY, RegionLink::requestStatus);
+CompletableFuture<CapacityQuote> quote = isWholeRegion(spec) ? callRegion(EMERGENCY_QUOTE_TIMEOUT, QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec)) : requestQuote(spec);
+return quote.exceptionallyCompose(_ -> status.thenCompose(answer -> estimateQuote(spec, answer).map(CompletableFuture::completedFuture).orElseGet(() -> requestQuote(spec))));
+}
+
+/** The standing quote is only an upper bound for a narrower scope, so that scope is taken to carry the target at most. */
+private static Optional<CapacityQuote> estimateQuote(EventSpec spec, RegionStatus status) {
+double capacityWatts = status.getStandingQuote().getCapacityWatts();
+if (status.getEpoch() == 0 || status.getIsRebuilding() || capacityWatts == 0) {
+return Optional.empty();
+}
+return Optional.of(isWholeRegion(spec) ? status.getStandingQuote() : CapacityQuote.newBuilder().setCapacityWatts(Math.min(capacityWatts, (double) spec.getTargetWatts())).build());
+}
+
+private static boolean isWholeRegion(EventSpec spec) {
+return spec.getScope().equals(EventScope.getDefaultInstance());
+}
+
+private static RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
+return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
+}
+
+/** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
     private <R> CompletableFuture<R> queryRegion(
             Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
         if (isCutOff) {

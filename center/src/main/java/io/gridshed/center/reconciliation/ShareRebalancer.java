@@ -1,5 +1,15 @@
 package io.gridshed.center.reconciliation;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.collect.Lists;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
+import io.gridshed.server.node.Futures;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -13,6 +23,9 @@ import java.util.TreeMap;
 
 /** Moves share between the reachable regions of each running event as their capacity changes. */
 final class ShareRebalancer {
+/** This many events are reviewed in one round trip. It is well below the reads that a region's node queues. */
+private static final int CONCURRENT_EVENT_COUNT = 32;
+
     private final CenterReplica replica;
     private final RegionLinks links;
 
@@ -25,20 +38,29 @@ final class ShareRebalancer {
         if (!replica.isLeader()) {
             return;
         }
-        for (EventRecord event : replica.readState(state -> state.getEvents().listEvents())) {
-            if (!event.getIsCancelled()
-                    && replica.getEpochMillis() < event.getEndMillis()
-                    && event.getSharesCount() > 1) {
-                rebalanceEvent(event);
-            }
-        }
-    }
+        List<EventRecord> events = replica.readState(state -> state.getEvents().listEvents()).stream()
+.filter(event -> !event.getIsCancelled() && replica.getEpochMillis() < event.getEndMillis() && event.getSharesCount() > 1)
+.sorted(Comparator.comparingInt(EventRecord::getPriority).reversed())
+.toList();
+Lists.partition(events, CONCURRENT_EVENT_COUNT).forEach(this::rebalanceConcurrently);
+}
 
-    private void rebalanceEvent(EventRecord event) {
-        Map<String, RegionEventStatus> statuses = links.callRegions(
-                        event.getSharesMap().keySet(),
-                        link -> link.fetchEventStatus(event.getEventId(), Integer.MAX_VALUE))
-                .byRegion();
+private void rebalanceConcurrently(List<EventRecord> events) {
+Table<String, String, CompletableFuture<RegionEventStatus>> calls = HashBasedTable.create();
+for (EventRecord event : events) {
+for (String region : event.getSharesMap().keySet()) {
+var _ = calls.put(event.getEventId(), region, links.getLink(region).fetchEventStatus(event.getEventId(), Integer.MAX_VALUE));
+}
+}
+List<CompletableFuture<?>> appends = new ArrayList<>();
+for (EventRecord event : events) {
+Map<String, RegionEventStatus> statuses = links.callRegions(event.getSharesMap().keySet(), link -> requireNonNull(calls.get(event.getEventId(), link.getRegion()))).byRegion();
+planShares(event, statuses).ifPresent(shares -> appends.add(replica.appendEntryAsync(CenterEntry.newBuilder().setRebalanceShares(shares))));
+}
+appends.forEach(Futures::awaitResult);
+}
+
+private static Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
         Map<String, RegionShares.RegionLoad> loads = new TreeMap<>();
         event.getSharesMap().forEach((region, share) -> {
             RegionEventStatus status = statuses.getOrDefault(region, RegionEventStatus.getDefaultInstance());
@@ -49,11 +71,6 @@ final class ShareRebalancer {
             double capacityWatts = status.getLastRound().getMeasurement().getCapacityWatts();
             loads.put(region, new RegionShares.RegionLoad(share.getWatts(), capacityWatts, isAdjustable));
         });
-        RegionShares.rebalanceShares(loads)
-                .ifPresent(shares -> replica.appendEntry(CenterEntry.newBuilder()
-                        .setRebalanceShares(RebalanceShares.newBuilder()
-                                .setEventId(event.getEventId())
-                                .setBaseRevision(event.getRevision())
-                                .putAllShareWatts(shares))));
+        return RegionShares.rebalanceShares(loads).map(shares -> RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision()).putAllShareWatts(shares).build());
     }
 }

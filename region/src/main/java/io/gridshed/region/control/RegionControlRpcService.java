@@ -67,7 +67,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
                 control.initializeCell(new UUID(random.nextLong(), random.nextLong()).toString())
                         .join();
             }
-            return statusReader.getRegionStatus();
+            return statusReader.getRegionStatus().toBuilder().setStandingQuote(quoter.getStandingQuote()).build();
         });
     }
 
