@@ -1,14 +1,12 @@
 package io.gridshed.center;
 
-import io.gridshed.protocol.message.DeviceType;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.reconciliation.Reconciler;
@@ -38,6 +36,7 @@ import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -59,6 +58,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -80,7 +80,7 @@ class ReconciliationTest {
     private NodeContext context;
     private InMemoryLog log;
     private CenterReplica leaderReplica;
-private Reconciler reconciler;
+    private Reconciler reconciler;
     private CenterServices services;
     /** The same state, with timeouts for requests that are expected to stay pending or be refused. */
     private CenterServices shortTimeoutServices;
@@ -107,7 +107,7 @@ private Reconciler reconciler;
     @AfterEach
     void stopCenter() throws IOException {
         south.quotesReady.complete(null);
-north.exemptionsInEffect.complete(null);
+        north.exemptionsInEffect.complete(null);
         closer.close();
     }
 
@@ -153,47 +153,54 @@ north.exemptionsInEffect.complete(null);
     }
 
     @Test
-void givesARegionThatNeverQuotesAShareOfAnEmergencyByItsStandingQuote() {
-south.capacityWatts = 3e6;
-south.quotesReady = new CompletableFuture<>();
+    void givesARegionThatNeverQuotesAShareOfAnEmergencyByItsStandingQuote() {
+        south.capacityWatts = 3e6;
+        south.quotesReady = new CompletableFuture<>();
 
-assertThat(createEmergency(services, Scope.ALL).effectiveRegions()).containsExactly("north", "south");
-assertThat(south.events.get("E1").getTargetWatts()).isEqualTo(750_000);
-}
+        assertThat(createEmergency(services, Scope.ALL).effectiveRegions()).containsExactly("north", "south");
+        assertThat(south.events.get("E1").getTargetWatts()).isEqualTo(750_000);
+    }
 
-@Test
-void keepsAnOverloadedRegionInAnEmergencyOfANarrowScope() {
-south.isSheddingQuotes = true;
+    @Test
+    void keepsAnOverloadedRegionInAnEmergencyOfANarrowScope() {
+        south.isSheddingQuotes = true;
 
-assertThat(createEmergency(services, new Scope(null, null, null, List.of(DeviceType.BATTERY))).effectiveRegions()).containsExactly("north", "south");
-}
+        assertThat(createEmergency(services, new Scope(null, null, null, List.of(DeviceType.BATTERY)))
+                        .effectiveRegions())
+                .containsExactly("north", "south");
+    }
 
-@Test
-void leavesACutOffRegionOutOfAnEmergencyDespiteItsStandingQuote() {
-south.isReachable = false;
-CenterServices center = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
+    @Test
+    void leavesACutOffRegionOutOfAnEmergencyDespiteItsStandingQuote() {
+        south.isReachable = false;
+        CenterServices center = CenterServices.createServices(
+                context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
 
-assertThat(createEmergency(center, Scope.ALL).refusedRegions()).containsExactly("south");
-}
+        assertThat(createEmergency(center, Scope.ALL).refusedRegions()).containsExactly("south");
+    }
 
-@Test
-void reviewsTheSharesOfManyEventsWithoutWaitingForEachStatus() {
-for (int i = 0; i < 10; i++) {
-var _ = services.events().createEvent(createCaller("create-" + i), EventRequest.createRequest("E" + i, Scope.ALL, 1, Instant.now().plusSeconds(3600)));
-}
-reconciler.close();
-var concurrentCalls = new CountDownLatch(10);
-south.beforeEventStatus = () -> {
-concurrentCalls.countDown();
-Uninterruptibles.awaitUninterruptibly(concurrentCalls);
-};
-south.capacityWatts = 250_000;
-startReconciler(new RegionLinks(context, LONG_TIMEOUT));
+    @Test
+    void reviewsTheSharesOfManyEventsWithoutWaitingForEachStatus() {
+        for (int i = 0; i < 10; i++) {
+            var _ = services.events()
+                    .createEvent(
+                            createCaller("create-" + i),
+                            EventRequest.createRequest(
+                                    "E" + i, Scope.ALL, 1, Instant.now().plusSeconds(3600)));
+        }
+        reconciler.close();
+        var concurrentCalls = new CountDownLatch(10);
+        south.beforeEventStatus = () -> {
+            concurrentCalls.countDown();
+            Uninterruptibles.awaitUninterruptibly(concurrentCalls);
+        };
+        south.capacityWatts = 250_000;
+        startReconciler(new RegionLinks(context, LONG_TIMEOUT));
 
-waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 200_000));
-}
+        waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 200_000));
+    }
 
-@Test
+    @Test
     void answersAPollFromEarlierFiguresUntilAChangeIsAcknowledged() {
         createEvent();
         Duration maxAge = Duration.ofHours(1);
@@ -510,7 +517,7 @@ waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.get
                 stateMachine, log, context.timeSource(), context.config().getRegionNames());
         var links = new RegionLinks(context, LONG_TIMEOUT);
         leaderReplica = replica;
-startReconciler(links);
+        startReconciler(links);
         services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
         shortTimeoutServices = CenterServices.createServices(
                 context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
@@ -535,15 +542,33 @@ startReconciler(links);
     }
 
     private void startReconciler(RegionLinks links) {
-reconciler = Reconciler.startReconciler(new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()), leaderReplica, links, Duration.ofMillis(50));
-closer.register(reconciler::close);
-}
+        reconciler = Reconciler.startReconciler(
+                new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
+                leaderReplica,
+                links,
+                Duration.ofMillis(50));
+        closer.register(reconciler::close);
+    }
 
-private static OperationResponse createEmergency(CenterServices center, Scope scope) {
-return center.events().createEvent(createCaller("create"), new EventRequest("E1", null, scope, 1.0, null, Instant.now().plusSeconds(3600), null, null, null, 100, null));
-}
+    private static OperationResponse createEmergency(CenterServices center, Scope scope) {
+        return center.events()
+                .createEvent(
+                        createCaller("create"),
+                        new EventRequest(
+                                "E1",
+                                null,
+                                scope,
+                                1.0,
+                                null,
+                                Instant.now().plusSeconds(3600),
+                                null,
+                                null,
+                                null,
+                                100,
+                                null));
+    }
 
-private void createEvent() {
+    private void createEvent() {
         EventRequest request =
                 EventRequest.createRequest("E1", Scope.ALL, 1, Instant.now().plusSeconds(3600));
         assertThat(services.events()

@@ -32,8 +32,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
     volatile CompletableFuture<Void> quotesReady = CompletableFuture.completedFuture(null);
-volatile Runnable beforeEventStatus = () -> {};
-volatile Runnable beforeChange = () -> {};
+    volatile Runnable beforeEventStatus = () -> {};
+    volatile Runnable beforeChange = () -> {};
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile double capacityWatts = 1e6;
@@ -47,7 +47,8 @@ volatile Runnable beforeChange = () -> {};
         sendResponse(
                 observer,
                 () -> RegionStatus.newBuilder()
-                        .setCellId("cell").setStandingQuote(CapacityQuote.newBuilder().setCapacityWatts(capacityWatts))
+                        .setCellId("cell")
+                        .setStandingQuote(CapacityQuote.newBuilder().setCapacityWatts(capacityWatts))
                         .setAppliedIndex(appliedIndex.get())
                         .setEpoch(
                                 appliedChanges.isEmpty()
@@ -63,7 +64,7 @@ volatile Runnable beforeChange = () -> {};
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
         quotesReady.join();
-if (isSheddingQuotes) {
+        if (isSheddingQuotes) {
             observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
             return;
         }
@@ -110,7 +111,7 @@ if (isSheddingQuotes) {
     @Override
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
         beforeEventStatus.run();
-if (isEventStatusFailing) {
+        if (isEventStatusFailing) {
             observer.onError(Status.INTERNAL.asException());
             return;
         }

@@ -1,10 +1,10 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.core.region.proto.EventScope;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.time.TimeSource;
@@ -41,13 +41,13 @@ public final class RegionLink {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
     /** The same for deliveries, which are part of reach time. A repeated delivery costs one small entry. */
-private static final Duration DELIVERY_HEDGE_DELAY = Duration.ofMillis(120);
+    private static final Duration DELIVERY_HEDGE_DELAY = Duration.ofMillis(120);
 
-/** The same for an event's quotes. Every region waits for the slowest, and the node that answers gets the delivery. */
-private static final Duration QUOTE_HEDGE_DELAY = Duration.ofMillis(50);
+    /** The same for an event's quotes. Every region waits for the slowest, and the node that answers gets the delivery. */
+    private static final Duration QUOTE_HEDGE_DELAY = Duration.ofMillis(50);
 
-/** How long an emergency of the whole region waits for a quote before the standing quote takes its place. */
-private static final Duration EMERGENCY_QUOTE_TIMEOUT = Duration.ofMillis(150);
+    /** How long an emergency of the whole region waits for a quote before the standing quote takes its place. */
+    private static final Duration EMERGENCY_QUOTE_TIMEOUT = Duration.ofMillis(150);
 
     /** A registry change may be large or wait for devices, and each hedged copy costs a log entry. */
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(2);
@@ -116,9 +116,11 @@ private static final Duration EMERGENCY_QUOTE_TIMEOUT = Duration.ofMillis(150);
     }
 
     /** An answer proves that the region had a quorum after this call. */
-public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
-return EventPriorities.isEmergency(spec) && !EventPriorities.isPreview(spec) && !isCutOff ? fetchEmergencyQuote(spec) : requestQuote(spec);
-}
+    public CompletableFuture<CapacityQuote> fetchQuote(EventSpec spec) {
+        return EventPriorities.isEmergency(spec) && !EventPriorities.isPreview(spec) && !isCutOff
+                ? fetchEmergencyQuote(spec)
+                : requestQuote(spec);
+    }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */
     public CompletableFuture<RegionEventStatus> fetchEventStatus(String eventId, int afterRound) {
@@ -165,37 +167,47 @@ return EventPriorities.isEmergency(spec) && !EventPriorities.isPreview(spec) && 
     }
 
     private CompletableFuture<CapacityQuote> requestQuote(EventSpec spec) {
-return queryRegion(EventPriorities.isPreview(spec) ? HEDGE_DELAY : QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
-}
+        return queryRegion(
+                EventPriorities.isPreview(spec) ? HEDGE_DELAY : QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec));
+    }
 
-/**
- * Keeps a region that is too busy to quote in the emergency. A status call proves the quorum as well and needs no
- * scan, and rebalancing corrects a share that rests on the standing quote.
- */
-private CompletableFuture<CapacityQuote> fetchEmergencyQuote(EventSpec spec) {
-CompletableFuture<RegionStatus> status = queryRegion(QUOTE_HEDGE_DELAY, RegionLink::requestStatus);
-CompletableFuture<CapacityQuote> quote = isWholeRegion(spec) ? callRegion(EMERGENCY_QUOTE_TIMEOUT, QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec)) : requestQuote(spec);
-return quote.exceptionallyCompose(_ -> status.thenCompose(answer -> estimateQuote(spec, answer).map(CompletableFuture::completedFuture).orElseGet(() -> requestQuote(spec))));
-}
+    /**
+     * Keeps a region that is too busy to quote in the emergency. A status call proves the quorum as well and needs no
+     * scan, and rebalancing corrects a share that rests on the standing quote.
+     */
+    private CompletableFuture<CapacityQuote> fetchEmergencyQuote(EventSpec spec) {
+        CompletableFuture<RegionStatus> status = queryRegion(QUOTE_HEDGE_DELAY, RegionLink::requestStatus);
+        CompletableFuture<CapacityQuote> quote = isWholeRegion(spec)
+                ? callRegion(EMERGENCY_QUOTE_TIMEOUT, QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec))
+                : requestQuote(spec);
+        return quote.exceptionallyCompose(_ -> status.thenCompose(answer -> estimateQuote(spec, answer)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> requestQuote(spec))));
+    }
 
-/** The standing quote is only an upper bound for a narrower scope, so that scope is taken to carry the target at most. */
-private static Optional<CapacityQuote> estimateQuote(EventSpec spec, RegionStatus status) {
-double capacityWatts = status.getStandingQuote().getCapacityWatts();
-if (status.getEpoch() == 0 || status.getIsRebuilding() || capacityWatts == 0) {
-return Optional.empty();
-}
-return Optional.of(isWholeRegion(spec) ? status.getStandingQuote() : CapacityQuote.newBuilder().setCapacityWatts(Math.min(capacityWatts, (double) spec.getTargetWatts())).build());
-}
+    /** The standing quote is only an upper bound for a narrower scope, so that scope is taken to carry the target at most. */
+    private static Optional<CapacityQuote> estimateQuote(EventSpec spec, RegionStatus status) {
+        double capacityWatts = status.getStandingQuote().getCapacityWatts();
+        if (status.getEpoch() == 0 || status.getIsRebuilding() || capacityWatts == 0) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                isWholeRegion(spec)
+                        ? status.getStandingQuote()
+                        : CapacityQuote.newBuilder()
+                                .setCapacityWatts(Math.min(capacityWatts, (double) spec.getTargetWatts()))
+                                .build());
+    }
 
-private static boolean isWholeRegion(EventSpec spec) {
-return spec.getScope().equals(EventScope.getDefaultInstance());
-}
+    private static boolean isWholeRegion(EventSpec spec) {
+        return spec.getScope().equals(EventScope.getDefaultInstance());
+    }
 
-private static RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
-return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
-}
+    private static RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
+        return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
+    }
 
-/** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
+    /** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */
     private <R> CompletableFuture<R> queryRegion(
             Duration hedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
         if (isCutOff) {

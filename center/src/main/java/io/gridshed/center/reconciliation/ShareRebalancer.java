@@ -1,15 +1,10 @@
 package io.gridshed.center.reconciliation;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import com.google.common.collect.Lists;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
-import io.gridshed.server.node.Futures;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -17,14 +12,20 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.RegionEventStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Moves share between the reachable regions of each running event as their capacity changes. */
 final class ShareRebalancer {
-/** This many events are reviewed in one round trip. It is well below the reads that a region's node queues. */
-private static final int CONCURRENT_EVENT_COUNT = 32;
+    /** This many events are reviewed in one round trip. It is well below the reads that a region's node queues. */
+    private static final int CONCURRENT_EVENT_COUNT = 32;
 
     private final CenterReplica replica;
     private final RegionLinks links;
@@ -39,28 +40,38 @@ private static final int CONCURRENT_EVENT_COUNT = 32;
             return;
         }
         List<EventRecord> events = replica.readState(state -> state.getEvents().listEvents()).stream()
-.filter(event -> !event.getIsCancelled() && replica.getEpochMillis() < event.getEndMillis() && event.getSharesCount() > 1)
-.sorted(Comparator.comparingInt(EventRecord::getPriority).reversed())
-.toList();
-Lists.partition(events, CONCURRENT_EVENT_COUNT).forEach(this::rebalanceConcurrently);
-}
+                .filter(event -> !event.getIsCancelled()
+                        && replica.getEpochMillis() < event.getEndMillis()
+                        && event.getSharesCount() > 1)
+                .sorted(Comparator.comparingInt(EventRecord::getPriority).reversed())
+                .toList();
+        Lists.partition(events, CONCURRENT_EVENT_COUNT).forEach(this::rebalanceConcurrently);
+    }
 
-private void rebalanceConcurrently(List<EventRecord> events) {
-Table<String, String, CompletableFuture<RegionEventStatus>> calls = HashBasedTable.create();
-for (EventRecord event : events) {
-for (String region : event.getSharesMap().keySet()) {
-var _ = calls.put(event.getEventId(), region, links.getLink(region).fetchEventStatus(event.getEventId(), Integer.MAX_VALUE));
-}
-}
-List<CompletableFuture<?>> appends = new ArrayList<>();
-for (EventRecord event : events) {
-Map<String, RegionEventStatus> statuses = links.callRegions(event.getSharesMap().keySet(), link -> requireNonNull(calls.get(event.getEventId(), link.getRegion()))).byRegion();
-planShares(event, statuses).ifPresent(shares -> appends.add(replica.appendEntryAsync(CenterEntry.newBuilder().setRebalanceShares(shares))));
-}
-appends.forEach(Futures::awaitResult);
-}
+    private void rebalanceConcurrently(List<EventRecord> events) {
+        Table<String, String, CompletableFuture<RegionEventStatus>> calls = HashBasedTable.create();
+        for (EventRecord event : events) {
+            for (String region : event.getSharesMap().keySet()) {
+                var _ = calls.put(
+                        event.getEventId(),
+                        region,
+                        links.getLink(region).fetchEventStatus(event.getEventId(), Integer.MAX_VALUE));
+            }
+        }
+        List<CompletableFuture<?>> appends = new ArrayList<>();
+        for (EventRecord event : events) {
+            Map<String, RegionEventStatus> statuses = links.callRegions(
+                            event.getSharesMap().keySet(),
+                            link -> requireNonNull(calls.get(event.getEventId(), link.getRegion())))
+                    .byRegion();
+            planShares(event, statuses)
+                    .ifPresent(shares -> appends.add(
+                            replica.appendEntryAsync(CenterEntry.newBuilder().setRebalanceShares(shares))));
+        }
+        appends.forEach(Futures::awaitResult);
+    }
 
-private static Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
+    private static Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
         Map<String, RegionShares.RegionLoad> loads = new TreeMap<>();
         event.getSharesMap().forEach((region, share) -> {
             RegionEventStatus status = statuses.getOrDefault(region, RegionEventStatus.getDefaultInstance());
@@ -71,6 +82,11 @@ private static Optional<RebalanceShares> planShares(EventRecord event, Map<Strin
             double capacityWatts = status.getLastRound().getMeasurement().getCapacityWatts();
             loads.put(region, new RegionShares.RegionLoad(share.getWatts(), capacityWatts, isAdjustable));
         });
-        return RegionShares.rebalanceShares(loads).map(shares -> RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision()).putAllShareWatts(shares).build());
+        return RegionShares.rebalanceShares(loads)
+                .map(shares -> RebalanceShares.newBuilder()
+                        .setEventId(event.getEventId())
+                        .setBaseRevision(event.getRevision())
+                        .putAllShareWatts(shares)
+                        .build());
     }
 }

@@ -252,8 +252,12 @@ public final class EventQuoter {
 
     /** Gives an overloaded region a second timeout. Overload never causes a refusal, which would be final for the key. */
     private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
-        EventSpec spec =
-                EventTable.createSpec(draft, Share.newBuilder().setRevision(1).setWatts(draft.getTargetWatts()).build());
+        EventSpec spec = EventTable.createSpec(
+                draft,
+                Share.newBuilder()
+                        .setRevision(1)
+                        .setWatts(draft.getTargetWatts())
+                        .build());
         RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(
                 regions,
                 link -> link.fetchQuote(spec)

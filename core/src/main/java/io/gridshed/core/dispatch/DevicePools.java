@@ -4,7 +4,6 @@ import io.gridshed.core.dispatch.SupplyCurve.Allocation;
 import io.gridshed.core.dispatch.SupplyCurve.StratumSupply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -80,9 +79,6 @@ record DevicePools(
 
     /** Returns the first {@code counts[i]} devices of {@code pool} in the order of each stratum {@code i}. */
     private RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
-        return RoaringBitmap.or(IntStream.range(0, counts.length)
-                .filter(i -> counts[i] > 0)
-                .mapToObj(i -> index.getOrder().takeFirst(RoaringBitmap.and(strata.getMembers(i), pool), counts[i]))
-                .iterator());
+        return index.getOrder().takeFirstOfEach(i -> RoaringBitmap.and(strata.getMembers(i), pool), counts);
     }
 }

@@ -25,7 +25,10 @@ public final class PresencePlanner {
     private static final int MAX_REINDEXED_BLOCK_COUNT = 4;
 
     /** Correcting this many devices of a block in a round costs less than reindexing it on every node. */
-    private static final int TOLERATED_STALE_COUNT = 16;
+    private static final int TOLERATED_STALE_COUNT = 64;
+
+    /** The same for the changes that running events make all the time. Only an overlapping event corrects them. */
+    private static final int TOLERATED_EVENT_CHANGE_COUNT = 256;
 
     private static final int URGENT_STALE_COUNT = MAX_REINDEXED_BLOCK_COUNT * BLOCK_SIZE / 50;
 
@@ -91,13 +94,18 @@ public final class PresencePlanner {
         for (int i = 0; i < Math.min(blockCount, MAX_REINDEXED_BLOCK_COUNT); i++) {
             int blockIndex = nextBlockIndex % blockCount;
             nextBlockIndex = blockIndex + 1;
-            int blockStaleCount = state.countStaleCandidates(blockIndex, nowMillis);
-            staleCount += blockStaleCount;
-            if (blockStaleCount > TOLERATED_STALE_COUNT) {
+            CandidateTable.Staleness staleness = state.compareCandidateBlock(blockIndex, nowMillis);
+            staleCount += Math.max(staleness.registryCount(), staleness.setCount());
+            if (staleness.registryCount() > TOLERATED_STALE_COUNT
+                    || state.getCandidateTable().getCellBlock(blockIndex).isEmpty()) {
                 entry.addReindexedBlocks(blockIndex);
+            } else if (staleness.setCount() > TOLERATED_EVENT_CHANGE_COUNT) {
+                entry.addEventBlocks(blockIndex);
             }
         }
-        return entry.getReindexedBlocksCount() == 0 ? Optional.empty() : Optional.of(entry.build());
+        return entry.getReindexedBlocksCount() + entry.getEventBlocksCount() == 0
+                ? Optional.empty()
+                : Optional.of(entry.build());
     }
 
     /** Returns whether the last {@link #planReindexing} found a change so large that the next blocks should follow at once. */

@@ -4,7 +4,7 @@ import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.selection.Presence;
+import io.gridshed.core.selection.CandidateTable;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +21,20 @@ final class SurveyCache {
 
     private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
-    private static final long REFRESH_INTERVAL_MILLIS = 10_000;
+    /** The limit while the candidate table has the same blocks, and its presence and power differ by a negligible share. */
+    private static final long MAXIMUM_UNCHANGED_LIFETIME_MILLIS = 65_000;
+
+    private static final double NEGLIGIBLE_PRESENCE_CHANGE = 0.002;
+    private static final double NEGLIGIBLE_POWER_CHANGE = 0.01;
+
+    /** The region's survey is repeated this long before it would expire. */
+    private static final long REFRESH_LEAD_MILLIS = 5000;
 
     /** A survey is discarded once this share of the region's devices has begun or ceased to report. */
     private static final double MAXIMUM_PRESENCE_CHANGE = 0.1;
 
     /** A waiver discards the entry, since it can end the rest of many devices at once. */
-    private record Entry(EventScope scope, long waivedCount, Presence presence, CandidateSurvey survey) {}
+    private record Entry(EventScope scope, long waivedCount, CandidateTable table, CandidateSurvey survey) {}
 
     private final RegionState state;
     private final OverlapIndex overlaps;
@@ -43,7 +50,8 @@ final class SurveyCache {
     CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
         return Stream.of(regionEntry, scopedEntry, previewEntry)
                 .filter(Objects::nonNull)
-                .filter(entry -> entry.scope().equals(spec.getScope()) && isCurrent(entry, nowMillis))
+                .filter(entry ->
+                        entry.scope().equals(spec.getScope()) && isValid(entry, nowMillis, getLifetimeMillis(entry)))
                 .map(Entry::survey)
                 .findFirst()
                 .orElseGet(() -> refreshSurvey(spec, nowMillis));
@@ -52,20 +60,24 @@ final class SurveyCache {
     /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire. */
     CandidateSurvey refreshRegionSurvey(long nowMillis) {
         Entry entry = regionEntry;
-        return entry != null && isValid(entry, nowMillis, REFRESH_INTERVAL_MILLIS)
+        return entry != null
+                        && isValid(
+                                entry,
+                                nowMillis,
+                                Math.max(MAXIMUM_LIFETIME_MILLIS, getLifetimeMillis(entry)) - REFRESH_LEAD_MILLIS)
                 ? entry.survey()
                 : refreshSurvey(EventSpec.getDefaultInstance(), nowMillis);
     }
 
     private CandidateSurvey refreshSurvey(EventSpec spec, long nowMillis) {
-        Presence presence = state.getCandidateTable().presence();
+        CandidateTable table = state.getCandidateTable();
         long holdoutKey = overlaps.getHoldoutKey();
         long waivedCount = overlaps.getWaivedCount();
         CandidateScan scan = CandidateScan.scanScope(state, overlaps, spec, new RoaringBitmap(), nowMillis);
         var entry = new Entry(
                 spec.getScope(),
                 waivedCount,
-                presence,
+                table,
                 CandidateSurvey.takeSurvey(state, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
@@ -77,12 +89,24 @@ final class SurveyCache {
         return entry.survey();
     }
 
-    private boolean isCurrent(Entry entry, long nowMillis) {
-        CandidateSurvey survey = entry.survey();
-        long lifetimeMillis = Math.min(
-                MAXIMUM_LIFETIME_MILLIS,
-                survey.strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
-        return isValid(entry, nowMillis, lifetimeMillis);
+    private long getLifetimeMillis(Entry entry) {
+        CandidateTable table = state.getCandidateTable();
+        boolean isUnchanged = table.cellBlocks().equals(entry.table().cellBlocks())
+                && table.sets().equals(entry.table().sets())
+                && getPresenceChange(entry) <= NEGLIGIBLE_PRESENCE_CHANGE
+                && !new PowerRatios(table.presence().power())
+                        .differsFrom(new PowerRatios(entry.table().presence().power()), NEGLIGIBLE_POWER_CHANGE);
+        return Math.min(
+                isUnchanged ? MAXIMUM_UNCHANGED_LIFETIME_MILLIS : MAXIMUM_LIFETIME_MILLIS,
+                entry.survey().strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
+    }
+
+    /** Returns the share of the region's devices that has begun or ceased to report since {@code entry}. */
+    private double getPresenceChange(Entry entry) {
+        return (double) RoaringBitmap.xorCardinality(
+                        entry.table().presence().reportingDevices(),
+                        state.getCandidateTable().presence().reportingDevices())
+                / Math.max(1, state.getRegistry().getDeviceCount());
     }
 
     private boolean isValid(Entry entry, long nowMillis, long lifetimeMillis) {
@@ -90,10 +114,7 @@ final class SurveyCache {
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
                 && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
                 && entry.waivedCount() == overlaps.getWaivedCount()
-                && RoaringBitmap.xorCardinality(
-                                entry.presence().reportingDevices(),
-                                state.getCandidateTable().presence().reportingDevices())
-                        <= MAXIMUM_PRESENCE_CHANGE * state.getRegistry().getDeviceCount();
+                && getPresenceChange(entry) <= MAXIMUM_PRESENCE_CHANGE;
     }
 
     private static boolean isWholeRegion(EventSpec spec) {

@@ -19,23 +19,35 @@ final class CandidateIndexer {
     private final int firstDeviceIndex;
     private final RoaringBitmap range;
     private final DeviceSets sets = DeviceSets.createEmpty();
-    private final ByteBuffer cells;
+    private final ByteString cells;
 
-    /** @param blockIndex of a block that has a device */
-    CandidateIndexer(RegionData data, int blockIndex, long timeMillis) {
+    /**
+     * @param blockIndex of a block that has a device
+     * @param shouldScanRegistry whether cells and eligibility are computed too, instead of being taken from the table
+     */
+    CandidateIndexer(RegionData data, int blockIndex, long timeMillis, boolean shouldScanRegistry) {
         this.blockIndex = blockIndex;
         firstDeviceIndex = blockIndex * BLOCK_SIZE;
         var useCounts = new int[Math.min(BLOCK_SIZE, data.registry.getDeviceCount() - firstDeviceIndex)];
         range = RoaringBitmap.bitmapOfRange(firstDeviceIndex, (long) firstDeviceIndex + useCounts.length);
         data.events.getUnfinishedEvents().forEach(tracked -> addEvent(tracked, useCounts));
+        if (!shouldScanRegistry) {
+            sets.eligible()
+                    .or(RoaringBitmap.and(
+                            range, data.candidates.getTable().sets().eligible()));
+            cells = data.candidates.getTable().getCellBlock(blockIndex);
+            return;
+        }
         var eligibility =
                 new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis, /* hasRestoreRules= */ true);
         sets.eligible().or(eligibility.filterDevices(RoaringBitmap.andNot(range, sets.used())));
         sets.eligible().or(sets.used());
-        cells = ByteBuffer.allocate(useCounts.length * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer buffer =
+                ByteBuffer.allocate(useCounts.length * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (int offset = 0; offset < useCounts.length; offset++) {
-            cells.putChar((char) SurveyCells.findCell(data.registry, firstDeviceIndex + offset, useCounts[offset]));
+            buffer.putChar((char) SurveyCells.findCell(data.registry, firstDeviceIndex + offset, useCounts[offset]));
         }
+        cells = UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
     RoaringBitmap getRange() {
@@ -47,20 +59,21 @@ final class CandidateIndexer {
     }
 
     ByteString getCells() {
-        return UnsafeByteOperations.unsafeWrap(cells.array());
+        return cells;
     }
 
-    /** Returns for how many devices of the block {@code table} has other values. */
-    int countStaleDevices(CandidateTable table) {
-        RoaringBitmap stale = table.sets().findDifferences(range, sets);
-        ByteBuffer committed =
-                table.getCellBlock(blockIndex).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        for (int position = 0; position < cells.capacity(); position += Character.BYTES) {
-            if (!committed.hasRemaining() || committed.getChar() != cells.getChar(position)) {
-                stale.add(firstDeviceIndex + position / Character.BYTES);
-            }
+    CandidateTable.Staleness compareWith(CandidateTable table) {
+        RoaringBitmap stale =
+                RoaringBitmap.xor(RoaringBitmap.and(range, table.sets().eligible()), sets.eligible());
+        int otherCellCount = 0;
+        ByteBuffer committed = table.getCellBlock(blockIndex).asReadOnlyByteBuffer();
+        for (ByteBuffer computed = cells.asReadOnlyByteBuffer(); computed.hasRemaining(); ) {
+            char cell = computed.getChar();
+            otherCellCount += committed.hasRemaining() && committed.getChar() == cell ? 0 : 1;
         }
-        return stale.getCardinality();
+        return new CandidateTable.Staleness(
+                stale.getCardinality() + otherCellCount,
+                table.sets().findDifferences(range, sets).getCardinality());
     }
 
     private void addEvent(TrackedEvent tracked, int[] useCounts) {

@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.region.proto.ControlResult;
@@ -14,6 +15,7 @@ import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.DeviceSets;
 import io.gridshed.core.selection.Presence;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,18 +43,27 @@ final class CandidateStore {
 
     ControlResult applyPresence(RegionData data, EntryContext context, PresenceEntry entry) {
         var cellBlocks = new ByteString[Math.ceilDiv(data.registry.getDeviceCount(), CandidateTable.BLOCK_SIZE)];
-        if (entry.getReindexedBlocksList().stream().anyMatch(index -> index < 0 || index >= cellBlocks.length)) {
+        List<Integer> blockIndexes =
+                ImmutableList.copyOf(Iterables.concat(entry.getEventBlocksList(), entry.getReindexedBlocksList()));
+        if (blockIndexes.stream().anyMatch(index -> index < 0 || index >= cellBlocks.length)) {
             return context.createRejection(
                     Rejection.REJECTION_INVALID,
-                    "reindexed_blocks=" + entry.getReindexedBlocksList() + " exceeds blockCount=" + cellBlocks.length);
+                    "A presence entry has blocks=" + blockIndexes + ", but blockCount=" + cellBlocks.length);
         }
         Arrays.setAll(cellBlocks, table::getCellBlock);
-        DeviceSets sets = table.sets();
-        for (int blockIndex : entry.getReindexedBlocksList()) {
-            var indexer = new CandidateIndexer(data, blockIndex, context.timeMillis());
+        var range = new RoaringBitmap();
+        DeviceSets indexed = DeviceSets.createEmpty();
+        for (int blockIndex : blockIndexes) {
+            var indexer = new CandidateIndexer(
+                    data,
+                    blockIndex,
+                    context.timeMillis(),
+                    entry.getReindexedBlocksList().contains(blockIndex));
             cellBlocks[blockIndex] = indexer.getCells();
-            sets = sets.replaceRange(indexer.getRange(), indexer.getSets());
+            indexed = indexed.replaceRange(indexer.getRange(), indexer.getSets());
+            range.or(indexer.getRange());
         }
+        DeviceSets sets = range.isEmpty() ? table.sets() : table.sets().replaceRange(range, indexed);
         Presence known = table.presence();
         var presence = new Presence(
                 changeSet(known.reportingDevices(), entry.getReportingDevices(), entry.getSilentDevices()),
@@ -90,6 +101,9 @@ final class CandidateStore {
     }
 
     private static RoaringBitmap changeSet(RoaringBitmap devices, ByteString added, ByteString removed) {
+        if (added.isEmpty() && removed.isEmpty()) {
+            return devices;
+        }
         RoaringBitmap changed = RoaringBitmap.or(devices, Bitmaps.decodeBitmap(added));
         changed.andNot(Bitmaps.decodeBitmap(removed));
         return changed;

@@ -45,7 +45,9 @@ final class Eligibility {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
         unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
         unrestricted.andNot(exhaustedDevices);
-        return Bitmaps.filterBitmap(unrestricted, this::isEligible);
+        // Most devices pass, and adding a device to a bitmap costs more than checking it.
+        unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isEligible(deviceIndex)));
+        return unrestricted;
     }
 
     /** Returns whether a device with {@code shadow} is among the assigned devices of the shadow's event. */

@@ -62,7 +62,7 @@ public interface RegionState {
     CandidateTable getCandidateTable();
 
     /** Returns how many devices of the table would change if their block were reindexed at {@code timeMillis}. */
-    int countStaleCandidates(int blockIndex, long timeMillis);
+    CandidateTable.Staleness compareCandidateBlock(int blockIndex, long timeMillis);
 
     /** Returns the program with this name, or one without limits if none is defined. */
     Program getProgram(String name);

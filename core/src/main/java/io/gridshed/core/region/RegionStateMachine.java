@@ -214,8 +214,9 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
-    public int countStaleCandidates(int blockIndex, long timeMillis) {
-        return new CandidateIndexer(data, blockIndex, timeMillis).countStaleDevices(getCandidateTable());
+    public CandidateTable.Staleness compareCandidateBlock(int blockIndex, long timeMillis) {
+        return new CandidateIndexer(data, blockIndex, timeMillis, /* shouldScanRegistry= */ true)
+                .compareWith(getCandidateTable());
     }
 
     @Override

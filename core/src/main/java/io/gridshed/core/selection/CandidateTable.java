@@ -19,6 +19,14 @@ public record CandidateTable(long logIndex, Presence presence, DeviceSets sets, 
     public static final CandidateTable EMPTY =
             new CandidateTable(0, Presence.NONE, DeviceSets.createEmpty(), ImmutableList.of());
 
+    /**
+     * How far one block lags the state.
+     *
+     * @param registryCount the cells and eligibilities that differ
+     * @param setCount the devices that differ in one of the {@link DeviceSets}
+     */
+    public record Staleness(int registryCount, int setCount) {}
+
     /** Returns no bytes for a block that was never indexed. */
     public ByteString getCellBlock(int blockIndex) {
         return blockIndex < cellBlocks.size() ? cellBlocks.get(blockIndex) : ByteString.EMPTY;

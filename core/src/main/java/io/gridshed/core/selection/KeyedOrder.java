@@ -1,7 +1,10 @@
 package io.gridshed.core.selection;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntFunction;
 import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A pseudo-random order of all device indexes: ascending by a hash of the key and the index. */
@@ -23,39 +26,46 @@ public record KeyedOrder(long key) {
 
     /** Returns a new bitmap of the first {@code count} of {@code devices}, or all if there are fewer. */
     public RoaringBitmap takeFirst(RoaringBitmap devices, int count) {
-        int deviceCount = devices.getCardinality();
-        if (count == 0 || count >= deviceCount) {
-            return count == 0 ? new RoaringBitmap() : devices.clone();
-        }
-        // Only the ranks within six standard deviations of the expected boundary are sorted.
-        double ranksPerDevice = 0x1p63 / deviceCount;
-        for (double margin = 6 * Math.sqrt(count) + 36; ; margin *= 2) {
-            var nearBoundary = new IntArrayList();
-            RoaringBitmap taken = splitDevices(
-                    devices,
-                    (long) (Math.max(0, count - margin) * ranksPerDevice),
-                    (long) ((count + margin) * ranksPerDevice),
-                    nearBoundary);
-            int missingCount = count - taken.getCardinality();
-            if (missingCount >= 0 && missingCount <= nearBoundary.size()) {
-                nearBoundary.unstableSort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
-                taken.addN(nearBoundary.elements(), 0, missingCount);
-                return taken;
+        return takeFirstOfEach(_ -> devices, new int[] {count});
+    }
+
+    /** Returns a new bitmap with the first {@code counts[i]} devices of each group {@code i}. The groups are disjoint. */
+    public RoaringBitmap takeFirstOfEach(IntFunction<RoaringBitmap> getGroup, int[] counts) {
+        var takenWords = new long[0];
+        for (int i = 0; i < counts.length; i++) {
+            RoaringBitmap group = counts[i] == 0 ? new RoaringBitmap() : getGroup.apply(i);
+            if (!group.isEmpty()) {
+                takenWords = Longs.ensureCapacity(takenWords, group.last() / Long.SIZE + 1, BATCH_SIZE);
+                markFirst(group, Math.min(counts[i], group.getCardinality()), takenWords);
             }
         }
+        return BitSetUtil.bitmapOf(takenWords);
     }
 
-    /** Returns the devices below {@code lowRank}, and adds those from there to {@code highRank} to {@code between}. */
-    private RoaringBitmap splitDevices(RoaringBitmap devices, long lowRank, long highRank, IntArrayList between) {
-        var below = new RoaringBitmap();
+    /** Sorts only the ranks within five standard deviations of the expected boundary, and widens that range if it must. */
+    private void markFirst(RoaringBitmap devices, int count, long[] takenWords) {
+        double ranksPerDevice = 0x1p63 / devices.getCardinality();
         var batch = new int[BATCH_SIZE];
-        for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
-            below.addN(batch, 0, splitBatch(batch, iterator.nextBatch(batch), lowRank, highRank, between));
+        for (double margin = 5 * Math.sqrt(count); ; margin *= 2) {
+            long lowRank = (long) (Math.max(0, count - margin) * ranksPerDevice);
+            long highRank = (long) ((count + margin) * ranksPerDevice);
+            var between = new IntArrayList();
+            int missingCount = count;
+            for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
+                missingCount -= markBatch(batch, iterator.nextBatch(batch), lowRank, highRank, takenWords, between);
+            }
+            if (missingCount >= 0 && missingCount <= between.size()) {
+                between.unstableSort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
+                between.intStream().limit(missingCount).forEach(index -> takenWords[index / Long.SIZE] |= 1L << index);
+                return;
+            }
+            devices.forEach((int index) -> takenWords[index / Long.SIZE] &= ~(1L << index));
         }
-        return below;
     }
 
-    private int splitBatch(int[] batch, int deviceCount, long lowRank, long highRank, IntArrayList between) {
+    /** Marks and counts the devices below {@code lowRank}, and adds those from there to {@code highRank} to {@code between}. */
+    private int markBatch(
+            int[] batch, int deviceCount, long lowRank, long highRank, long[] takenWords, IntArrayList between) {
         int belowCount = 0;
         for (int i = 0; i < deviceCount; i++) {
             int deviceIndex = batch[i];
@@ -63,8 +73,8 @@ public record KeyedOrder(long key) {
             if (Long.compareUnsigned(offset, highRank - lowRank) <= 0) {
                 between.add(deviceIndex);
             }
-            // A branch on a random rank would be mispredicted.
-            batch[belowCount] = deviceIndex;
+            // A branch on the sign of a random offset would be mispredicted.
+            takenWords[deviceIndex >>> 6] |= (offset >>> 63) << deviceIndex;
             belowCount += (int) (offset >>> 63);
         }
         return belowCount;

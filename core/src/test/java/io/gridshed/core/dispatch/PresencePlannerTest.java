@@ -69,6 +69,21 @@ class PresencePlannerTest {
                 .containsExactly(1);
     }
 
+    @Test
+    void followsARunningEventWithoutScanningTheRegistry() {
+        region.enrollDevices(5000, 1);
+        region.advanceRound(5000);
+        region.dispatchEvent(region.createSpec("E1", 1000, 10));
+
+        PresenceEntry entry = planner.planReindexing(region.nowMillis).orElseThrow();
+        region.applyPresence(entry);
+
+        assertThat(entry).isEqualTo(PresenceEntry.newBuilder().addEventBlocks(0).build());
+        assertThat(region.state.getCandidateTable().sets().assigned())
+                .isEqualTo(region.getEvent("E1").assignedDevices());
+        assertThat(planner.planReindexing(region.nowMillis)).isEmpty();
+    }
+
     private void observePresence(RoaringBitmap reporting, int controllableWatts) {
         var power = PowerProfile.newBuilder()
                 .addCells(CellPower.newBuilder().setRatedWatts(1000).setControllableWatts(controllableWatts));

@@ -31,6 +31,20 @@ class KeyedOrderTest {
     }
 
     @Test
+    void findsTheFirstDeviceEvenIfItsRankIsFarFromTheExpectedOne() {
+        // For about one key in 1,250, no rank of the 20 lies in the range that is sorted first.
+        for (int key = 0; key < 20_000; key++) {
+            KeyedOrder order = KeyedOrder.fromOrderKey(key);
+            assertThat(order.takeFirst(MEMBERS, 1).toArray()).isEqualTo(new int[] {
+                MEMBERS.stream()
+                        .boxed()
+                        .min(Comparator.comparingLong(order::getRank))
+                        .orElseThrow()
+            });
+        }
+    }
+
+    @Test
     void selectsEveryMemberEquallyOftenOverKeys() {
         var selectionCounts = new int[20];
         for (int key = 0; key < 10_000; key++) {

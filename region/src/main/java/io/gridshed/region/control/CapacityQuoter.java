@@ -9,8 +9,8 @@ public interface CapacityQuoter {
     /** Is called on any node and on several threads, after a read barrier. It may scan the registry. */
     CapacityQuote quoteCapacity(EventSpec spec);
 
-/** Returns, without computing, the last quote for an emergency of the whole region. It has no capacity if there is none. */
-default CapacityQuote getStandingQuote() {
-return CapacityQuote.getDefaultInstance();
-}
+    /** Returns, without computing, the last quote for an emergency of the whole region. It has no capacity if there is none. */
+    default CapacityQuote getStandingQuote() {
+        return CapacityQuote.getDefaultInstance();
+    }
 }

@@ -67,7 +67,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
                 control.initializeCell(new UUID(random.nextLong(), random.nextLong()).toString())
                         .join();
             }
-            return statusReader.getRegionStatus().toBuilder().setStandingQuote(quoter.getStandingQuote()).build();
+            return statusReader.getRegionStatus().toBuilder()
+                    .setStandingQuote(quoter.getStandingQuote())
+                    .build();
         });
     }
 

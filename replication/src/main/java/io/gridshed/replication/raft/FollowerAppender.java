@@ -1,6 +1,5 @@
 package io.gridshed.replication.raft;
 
-import org.apache.ratis.util.AwaitForSignal;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,16 +15,16 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's sender to one follower, which also announces commits at once and notices a follower's lost entries. */
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
-    
 
     private final AwaitForSignal wakeUp = new LatchedSignal();
-private final SnapshotStore snapshots;
+    private final SnapshotStore snapshots;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile long announcedCommitIndex = NO_INDEX;
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
@@ -56,16 +55,16 @@ private final SnapshotStore snapshots;
     }
 
     /** The superclass loses a wake-up that comes just before its wait, which delays an entry until the next heartbeat. */
-@Override
-public AwaitForSignal getEventAwaitForSignal() {
-return wakeUp;
-}
+    @Override
+    public AwaitForSignal getEventAwaitForSignal() {
+        return wakeUp;
+    }
 
-/** The superclass does not wait at all while a follower is unreachable, which occupies a core. */
-@Override
-public long getWaitTimeMs() {
-return hasAppendEntries() ? super.getWaitTimeMs() : getHeartbeatWaitTimeMs();
-}
+    /** The superclass does not wait at all while a follower is unreachable, which occupies a core. */
+    @Override
+    public long getWaitTimeMs() {
+        return hasAppendEntries() ? super.getWaitTimeMs() : getHeartbeatWaitTimeMs();
+    }
 
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)

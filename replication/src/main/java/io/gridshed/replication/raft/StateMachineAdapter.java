@@ -113,8 +113,8 @@ final class StateMachineAdapter extends BaseStateMachine {
             if (isValid && envelope.hasPayload()) {
                 byte[] payload = new byte[data.remaining()];
                 data.get(payload);
-// Followers then apply the entry at the same time as the leader, instead of after it.
-listener.onEntryCommitted();
+                // Followers then apply the entry at the same time as the leader, instead of after it.
+                listener.onEntryCommitted();
                 result = stateMachine.applyEntry(entry.getIndex(), payload);
                 schedule.recordEntry(payload.length);
             }
