@@ -1,5 +1,7 @@
 package io.gridshed.server.rpc;
 
+import java.nio.channels.ClosedChannelException;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -112,9 +114,14 @@ public final class SiteClient implements SiteCaller {
                 .asRuntimeException();
     }
 
-    /** Returns whether another node might answer a call that failed with {@code status}. */
+    /**
+     * Returns whether another node might answer a call that failed with {@code status}. gRPC reports a connection that
+     * ends at some points as UNKNOWN or INTERNAL. Unlike a peer's answer, such a status has the transport's exception.
+     */
     public static boolean isRetryable(Status status) {
-        return RETRYABLE_CODES.contains(status.getCode());
+        return RETRYABLE_CODES.contains(status.getCode())
+                || status.getCause() instanceof ClosedChannelException
+                || status.getCause() instanceof Http2Exception;
     }
 
     /** Returns the status of {@code failure}, or throws it if another node would fail alike. */

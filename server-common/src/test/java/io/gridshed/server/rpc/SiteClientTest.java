@@ -1,5 +1,7 @@
 package io.gridshed.server.rpc;
 
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +76,32 @@ class SiteClientTest {
         startServer("north-1", (_, response) -> response.onError(Status.NOT_FOUND.asException()));
 
         assertThatThrownBy(() -> getName(secrets, LONG_TIMEOUT)).hasMessageContaining("NOT_FOUND");
+    }
+
+    @Test
+    void repeatsACallWhoseChannelClosed() {
+        var attemptCount = new AtomicInteger();
+        try (var channels = new RpcChannels(config, config.getNode("center-1"), secrets, new SimpleMeterRegistry())) {
+            int answeredAttempt = channels.getSiteClient("north").callSite(LONG_TIMEOUT, LONG_TIMEOUT, _ -> {
+                if (attemptCount.incrementAndGet() == 1) {
+                    // The status that io.grpc.netty.Utils.statusFromThrowable gives a write to a killed peer.
+                    throw Status.UNKNOWN
+                            .withDescription("channel closed")
+                            .withCause(new ClosedChannelException())
+                            .asRuntimeException();
+                }
+                return attemptCount.get();
+            });
+
+            assertThat(answeredAttempt).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void reportsAPeersUnknownErrorWithoutRetrying() throws IOException {
+        startServer("north-1", (_, response) -> response.onError(Status.UNKNOWN.asException()));
+
+        assertThatThrownBy(() -> getName(secrets, LONG_TIMEOUT)).hasMessage("UNKNOWN");
     }
 
     @Test
