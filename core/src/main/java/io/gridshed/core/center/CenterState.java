@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 2);
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 3);
     public static final String CENTER_SITE = "center";
 
     private static final String RESTORE_ACTION = "restore_backup";

@@ -1,5 +1,10 @@
 package io.gridshed.core.device;
 
+import com.google.protobuf.ByteString;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import com.google.common.math.IntMath;
+import com.google.common.collect.ObjectArrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
@@ -37,10 +42,6 @@ public final class DeviceIdTable {
     private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
 
     private volatile int count;
-
-    /** Never read. Without a use of their values, the compiler would remove the loads of {@link #prefetchIds}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchChecksum;
 
     /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
     public static boolean isValidId(String id) {
@@ -95,7 +96,7 @@ public final class DeviceIdTable {
         index = count;
         checkState(index < INDEX_MASK, "The table is full at count=%s", index);
         if (index >= slots.length() / 2) {
-            growSlots();
+            rebuildSlots();
         }
         addresses.setValue(index, storeBytes(bytes));
         count = index + 1;
@@ -103,29 +104,43 @@ public final class DeviceIdTable {
         return index;
     }
 
-    /**
-     * Loads the slots of {@code ids} into the processor's cache. Here the cache misses overlap, whereas a series of
-     * {@link #addId} calls waits for each in turn.
-     */
-    void prefetchIds(List<String> ids) {
-        int[] hashes = new int[ids.size()];
-        for (int position = 0; position < hashes.length; position++) {
-            byte[] bytes = ids.get(position).getBytes(UTF_8);
-            hashes[position] = computeHash(bytes, 0, bytes.length);
+    /** Returns the used part of each page, for the first {@code idCount} identifiers. The stream is lazy. */
+    Stream<ByteString> encodePages(int idCount) {
+        if (idCount == 0) {
+            return Stream.empty();
         }
-        AtomicIntegerArray currentSlots = slots;
-        for (int hash : hashes) {
-            prefetchChecksum += currentSlots.getPlain(hash & (currentSlots.length() - 1));
+        int endAddress = addresses.getValue(idCount - 1) + 1 + getIdBytes(idCount - 1).length;
+        return IntStream.range(0, Math.ceilDiv(endAddress, PAGE_BYTES))
+                .mapToObj(pageIndex ->
+                        ByteString.copyFrom(pages[pageIndex], 0, Math.min(PAGE_BYTES, endAddress - pageIndex * PAGE_BYTES)));
+    }
+
+    /** Appends a page of {@link #encodePages}. Its identifiers can be found only after {@link #rebuildSlots}. */
+    void restorePage(ByteString image) {
+        checkArgument(image.size() <= PAGE_BYTES, "No page of identifiers has sizeBytes=%s", image.size());
+        byte[] page = appendPage();
+        image.copyTo(page, 0);
+        int index = count;
+        int start = 0;
+        for (; start < image.size() && page[start] != 0; start += 1 + page[start]) {
+            checkArgument(page[start] > 0 && start + page[start] < image.size(), "Invalid identifier at index=%s", index);
+            addresses.setValue(index++, nextAddress + start);
         }
+        nextAddress += start;
+        count = index;
+    }
+
+    private byte[] appendPage() {
+        var page = new byte[PAGE_BYTES];
+        nextAddress = pages.length * PAGE_BYTES;
+        pages = ObjectArrays.concat(pages, page);
+        return page;
     }
 
     private int storeBytes(byte[] bytes) {
         int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
         if (allocatedBytes - nextAddress <= bytes.length) {
-            byte[][] newPages = Arrays.copyOf(pages, pages.length + 1);
-            newPages[pages.length] = new byte[PAGE_BYTES];
-            pages = newPages;
-            nextAddress = allocatedBytes;
+            appendPage();
         }
         int address = nextAddress;
         byte[] page = pages[address >>> PAGE_SHIFT];
@@ -136,8 +151,9 @@ public final class DeviceIdTable {
         return address;
     }
 
-    private void growSlots() {
-        var newSlots = new AtomicIntegerArray(slots.length() * 2);
+    /** Replaces the slots with a table that has room for another identifier. */
+    void rebuildSlots() {
+        var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(2 * (count + 1)));
         // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
         int[] hashes = new int[count];
         for (int index = 0; index < hashes.length; index++) {

@@ -1,5 +1,8 @@
 package io.gridshed.core.device;
 
+import java.util.ArrayList;
+import java.util.function.IntConsumer;
+import java.util.stream.StreamSupport;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -30,8 +33,8 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * <p>The apply thread writes; any thread reads without locks.
  */
 public final class DeviceTable {
-    private static final int SNAPSHOT_PAGE_SIZE = 1 << 16;
-    private static final int PREFETCH_ID_COUNT = 1 << 10;
+    /** The indexes of a smaller table are rebuilt in milliseconds. */
+    private static final int MIN_PARALLEL_DEVICE_COUNT = 100_000;
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
@@ -179,7 +182,6 @@ public final class DeviceTable {
 
     /** Captures the table without copying its columns. The stream is lazy, and later writes do not affect it. */
     public Stream<SnapshotPart> captureParts() {
-        int deviceCount = publishedCount;
         int[] idCounts = idTables.stream().mapToInt(DeviceIdTable::getCount).toArray();
         List<IntColumn> snapshots =
                 Arrays.stream(columns).map(IntColumn::createSnapshot).toList();
@@ -187,7 +189,10 @@ public final class DeviceTable {
                 IntStream.range(0, idCounts.length).boxed().flatMap(table -> streamIdPages(table, idCounts[table])),
                 IntStream.range(0, columns.length)
                         .boxed()
-                        .flatMap(field -> streamColumnPages(field, snapshots.get(field), deviceCount)),
+                        .flatMap(field -> streamColumnPages(field, snapshots.get(field))),
+                Stream.of(SnapshotPart.newBuilder()
+                        .setColumnPage(ColumnPage.newBuilder().setEndsImages(true))
+                        .build()),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()
                                 .setOwnership(ownership)
@@ -196,9 +201,10 @@ public final class DeviceTable {
 
     public void restoreIdPage(IdPage page) {
         DeviceIdTable table = idTables.get(page.getTableIndex());
-        for (List<String> ids : Lists.partition(page.getIdsList(), PREFETCH_ID_COUNT)) {
-            table.prefetchIds(ids);
-            ids.forEach(table::addId);
+        if (page.getImage().isEmpty()) {
+            page.getIdsList().forEach(table::addId);
+        } else {
+            table.restorePage(page.getImage());
         }
         publishDevices();
     }
@@ -209,6 +215,27 @@ public final class DeviceTable {
         for (int offset = 0; offset < page.getValuesCount(); offset++) {
             setValue(field, page.getFirstDeviceIndex() + offset, page.getValues(offset));
         }
+        if (!page.getImage().isEmpty()) {
+            columns[field.ordinal()].restorePage(page.getFirstDeviceIndex(), page.getImage());
+        }
+        if (page.getEndsImages()) {
+            rebuildIndexes();
+        }
+    }
+
+    /** This takes about as long as reading stored indexes from a cold disk would. */
+    private void rebuildIndexes() {
+        List<Runnable> tasks = new ArrayList<>();
+        idTables.forEach(table -> tasks.add(table::rebuildSlots));
+        tasks.add(() -> forEachDevice(device -> homeIndex.moveDevice(device, 0, getValue(DeviceField.HOME, device))));
+        labelIndexes.forEach((field, labelIndex) ->
+                tasks.add(() -> forEachDevice(device -> labelIndex.moveDevice(device, 0, getValue(field, device)))));
+        StreamSupport.stream(tasks.spliterator(), publishedCount >= MIN_PARALLEL_DEVICE_COUNT)
+                .forEach(Runnable::run);
+    }
+
+    private void forEachDevice(IntConsumer action) {
+        IntStream.range(0, publishedCount).forEach(action);
     }
 
     private void setName(DeviceField field, int deviceIndex, String name) {
@@ -220,28 +247,17 @@ public final class DeviceTable {
     }
 
     private Stream<SnapshotPart> streamIdPages(int tableIndex, int idCount) {
-        return streamPageStarts(idCount).map(firstIndex -> {
-            IdPage.Builder page = IdPage.newBuilder().setTableIndex(tableIndex);
-            streamPageIndexes(firstIndex, idCount)
-                    .forEach(index -> page.addIds(idTables.get(tableIndex).getId(index)));
-            return SnapshotPart.newBuilder().setIdPage(page).build();
-        });
+        return idTables.get(tableIndex).encodePages(idCount).map(image -> SnapshotPart.newBuilder()
+                .setIdPage(IdPage.newBuilder().setTableIndex(tableIndex).setImage(image))
+                .build());
     }
 
-    private static Stream<SnapshotPart> streamColumnPages(int fieldIndex, IntColumn column, int deviceCount) {
-        return streamPageStarts(deviceCount).map(firstIndex -> {
-            ColumnPage.Builder page =
-                    ColumnPage.newBuilder().setFieldIndex(fieldIndex).setFirstDeviceIndex(firstIndex);
-            streamPageIndexes(firstIndex, deviceCount).forEach(index -> page.addValues(column.getValue(index)));
-            return SnapshotPart.newBuilder().setColumnPage(page).build();
-        });
-    }
-
-    private static Stream<Integer> streamPageStarts(int count) {
-        return Stream.iterate(0, firstIndex -> firstIndex < count, firstIndex -> firstIndex + SNAPSHOT_PAGE_SIZE);
-    }
-
-    private static IntStream streamPageIndexes(int firstIndex, int count) {
-        return IntStream.range(firstIndex, Math.min(count, firstIndex + SNAPSHOT_PAGE_SIZE));
+    private static Stream<SnapshotPart> streamColumnPages(int fieldIndex, IntColumn column) {
+        return column.streamPageStarts().mapToObj(firstIndex -> SnapshotPart.newBuilder()
+                .setColumnPage(ColumnPage.newBuilder()
+                        .setFieldIndex(fieldIndex)
+                        .setFirstDeviceIndex(firstIndex)
+                        .setImage(column.encodePage(firstIndex)))
+                .build());
     }
 }

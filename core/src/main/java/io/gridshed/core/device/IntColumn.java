@@ -1,5 +1,10 @@
 package io.gridshed.core.device;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -59,16 +64,47 @@ public final class IntColumn {
         return new IntColumn(pages);
     }
 
+    /** Returns the index of the first element of each page that has been written. */
+    IntStream streamPageStarts() {
+        Object[] currentPages = pages;
+        return IntStream.range(0, currentPages.length)
+                .filter(pageIndex -> !currentPages[pageIndex].equals(ZERO_PAGE))
+                .map(pageIndex -> pageIndex << PAGE_SHIFT);
+    }
+
+    /** Returns the page that starts at {@code firstIndex}, with 1, 2 or 4 little-endian bytes per element. */
+    ByteString encodePage(int firstIndex) {
+        Object page = pages[firstIndex >>> PAGE_SHIFT];
+        ByteBuffer image = ByteBuffer.allocate(PAGE_SIZE * getElementBytes(page)).order(ByteOrder.LITTLE_ENDIAN);
+        switch (page) {
+            case byte[] bytes -> image.put(0, bytes);
+            case char[] chars -> image.asCharBuffer().put(chars);
+            default -> image.asIntBuffer().put((int[]) page);
+        }
+        return ByteString.copyFrom(image);
+    }
+
+    /** Replaces a page with the result of {@link #encodePage}. */
+    void restorePage(int firstIndex, ByteString image) {
+        Object page = allocatePage(image.size() / PAGE_SIZE);
+        checkArgument(
+                firstIndex % PAGE_SIZE == 0 && image.size() == PAGE_SIZE * getElementBytes(page),
+                "No column page has firstIndex=%s and sizeBytes=%s",
+                firstIndex,
+                image.size());
+        ByteBuffer source = image.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        switch (page) {
+            case byte[] bytes -> source.get(bytes);
+            case char[] chars -> source.asCharBuffer().get(chars);
+            default -> source.asIntBuffer().get((int[]) page);
+        }
+        replacePage(firstIndex >>> PAGE_SHIFT, page);
+    }
+
     private void copyPage(int pageIndex, int minElementBytes) {
-        Object[] newPages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
-        Arrays.fill(newPages, pages.length, newPages.length, ZERO_PAGE);
-        Object source = newPages[pageIndex];
+        Object source = pageIndex < pages.length ? pages[pageIndex] : ZERO_PAGE;
         int elementBytes = Math.max(minElementBytes, getElementBytes(source));
-        Object copy = switch (elementBytes) {
-            case Byte.BYTES -> new byte[PAGE_SIZE];
-            case Character.BYTES -> new char[PAGE_SIZE];
-            default -> new int[PAGE_SIZE];
-        };
+        Object copy = allocatePage(elementBytes);
         if (elementBytes == getElementBytes(source)) {
             System.arraycopy(source, 0, copy, 0, PAGE_SIZE);
         } else {
@@ -76,9 +112,23 @@ public final class IntColumn {
                 writeElement(copy, offset, readElement(source, offset));
             }
         }
-        newPages[pageIndex] = copy;
+        replacePage(pageIndex, copy);
+    }
+
+    private void replacePage(int pageIndex, Object page) {
+        Object[] newPages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
+        Arrays.fill(newPages, pages.length, newPages.length, ZERO_PAGE);
+        newPages[pageIndex] = page;
         pages = newPages;
         writablePages.set(pageIndex);
+    }
+
+    private static Object allocatePage(int elementBytes) {
+        return switch (elementBytes) {
+            case Byte.BYTES -> new byte[PAGE_SIZE];
+            case Character.BYTES -> new char[PAGE_SIZE];
+            default -> new int[PAGE_SIZE];
+        };
     }
 
     private static int getValueBytes(int value) {
