@@ -22,31 +22,33 @@ MESSAGE
   exit 2
 }
 
-# Replaces this process with the CLI. The first parameter is the class path; the rest are the CLI's arguments.
+# Replaces this process with the CLI. The parameters are the class path, run-server.sh, the default directory of the
+# AOT cache, and then the CLI's arguments.
 run_cli() {
-  local classpath=$1 classpath_entry=${1%%:*}
-  shift
-  # Compile the branches that only an event takes, so that the first event does not deoptimize.
-  local latency_options="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:MetaspaceSize=256m"
-  [[ $OSTYPE != linux* ]] || latency_options+=" -XX:+UseTransparentHugePages"
+  local server_script=$2
+  export JAVA_HOME CLASSPATH=$1 GRIDSHED_CACHE_DIR=${GRIDSHED_CACHE_DIR-$3}
+  shift 3
+  if [[ ${1:-} == server || $* == create-aot-cache ]]; then
+    exec bash "$server_script" -- "$@"
+  fi
   local command_options=
   if [[ ${1:-} =~ ^(scenario|fleet|bench|bench-brokers)$ ]]; then
+    # Compile the branches that only an event takes, so that the first event does not deoptimize.
+    command_options="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:MetaspaceSize=256m"
+    [[ $OSTYPE != linux* ]] || command_options+=" -XX:+UseTransparentHugePages"
     # Millions of long-lived agents: a collector without concurrent work, and a large young generation.
-    command_options="$latency_options -XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=2"
+    command_options+=" -XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:NewRatio=2"
     command_options+=" -XX:-UseAdaptiveSizePolicy -XX:InitialSurvivorRatio=10 -XX:MaxTenuringThreshold=2"
     # Limits the heap to 32 GB. With 8-byte references, agents are larger and cause more cache misses.
     command_options+=" -XX:+UseCompressedOops"
-  elif [[ ${1:-} == server ]]; then
-    command_options="$latency_options -XX:InitialRAMPercentage=12 -XX:+ExitOnOutOfMemoryError"
   elif [[ ${1:-} == simulate ]]; then
     # The JVM would otherwise retain the blocked virtual threads of every finished seed.
     command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m -Djdk.trackAllThreads=false"
   fi
   # The simulate command opens java.lang to schedule virtual threads itself.
   # shellcheck disable=SC2086 # Each variable holds several options.
-  CLASSPATH=$classpath exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
-    --add-opens=java.base/java.lang=ALL-UNNAMED \
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
-    -Dgridshed.classArchiveDirectory="${classpath_entry%/*}" \
     $command_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }

@@ -78,16 +78,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        String logFormat = System.getenv().getOrDefault("GRIDSHED_LOG_FORMAT", "text");
-        if (!List.of("text", "json").contains(logFormat)) {
-            System.err.println("gridshed: GRIDSHED_LOG_FORMAT=" + logFormat + " must be text or json");
-            System.exit(ExitStatus.INVALID_INPUT);
-        }
-        // gRPC logs through java.util.logging.
-        SLF4JBridgeHandler.removeHandlersForRootLogger();
-        SLF4JBridgeHandler.install();
+        configureLogging();
         try {
-            System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+            System.exit(runCommand(arguments));
         } catch (UnsatisfiedLinkError e) {
             System.err.printf(
                     "gridshed: cannot load a native library: %s%nIt is extracted to java.io.tmpdir=%s. If that is mounted"
@@ -97,6 +90,22 @@ public final class Main {
                     System.getProperty("java.io.tmpdir"));
             System.exit(ExitStatus.FAILURE);
         }
+    }
+
+    static void configureLogging() {
+        String logFormat = System.getenv().getOrDefault("GRIDSHED_LOG_FORMAT", "text");
+        if (!List.of("text", "json").contains(logFormat)) {
+            System.err.println("gridshed: GRIDSHED_LOG_FORMAT=" + logFormat + " must be text or json");
+            System.exit(ExitStatus.INVALID_INPUT);
+        }
+        // gRPC logs through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+    }
+
+    /** Returns the exit status. */
+    static int runCommand(String[] arguments) {
+        return createCommandLine(selectSubcommands(arguments)).execute(arguments);
     }
 
     public static CommandLine createCommandLine() {

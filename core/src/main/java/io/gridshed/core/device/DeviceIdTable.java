@@ -1,19 +1,18 @@
 package io.gridshed.core.device;
 
-import com.google.protobuf.ByteString;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import com.google.common.math.IntMath;
-import com.google.common.collect.ObjectArrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
+import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Maps identifiers to dense indexes and back, in about 16 bytes per identifier plus its UTF-8 bytes.
@@ -111,8 +110,8 @@ public final class DeviceIdTable {
         }
         int endAddress = addresses.getValue(idCount - 1) + 1 + getIdBytes(idCount - 1).length;
         return IntStream.range(0, Math.ceilDiv(endAddress, PAGE_BYTES))
-                .mapToObj(pageIndex ->
-                        ByteString.copyFrom(pages[pageIndex], 0, Math.min(PAGE_BYTES, endAddress - pageIndex * PAGE_BYTES)));
+                .mapToObj(pageIndex -> ByteString.copyFrom(
+                        pages[pageIndex], 0, Math.min(PAGE_BYTES, endAddress - pageIndex * PAGE_BYTES)));
     }
 
     /** Appends a page of {@link #encodePages}. Its identifiers can be found only after {@link #rebuildSlots}. */
@@ -123,7 +122,8 @@ public final class DeviceIdTable {
         int index = count;
         int start = 0;
         for (; start < image.size() && page[start] != 0; start += 1 + page[start]) {
-            checkArgument(page[start] > 0 && start + page[start] < image.size(), "Invalid identifier at index=%s", index);
+            checkArgument(
+                    page[start] > 0 && start + page[start] < image.size(), "Invalid identifier at index=%s", index);
             addresses.setValue(index++, nextAddress + start);
         }
         nextAddress += start;

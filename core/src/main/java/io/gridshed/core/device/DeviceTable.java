@@ -1,13 +1,9 @@
 package io.gridshed.core.device;
 
-import java.util.ArrayList;
-import java.util.function.IntConsumer;
-import java.util.stream.StreamSupport;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.ColumnPage;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -15,15 +11,18 @@ import io.gridshed.core.region.proto.IdPage;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.protocol.message.ComfortLimit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -247,17 +246,20 @@ public final class DeviceTable {
     }
 
     private Stream<SnapshotPart> streamIdPages(int tableIndex, int idCount) {
-        return idTables.get(tableIndex).encodePages(idCount).map(image -> SnapshotPart.newBuilder()
-                .setIdPage(IdPage.newBuilder().setTableIndex(tableIndex).setImage(image))
-                .build());
+        return idTables.get(tableIndex)
+                .encodePages(idCount)
+                .map(image -> SnapshotPart.newBuilder()
+                        .setIdPage(IdPage.newBuilder().setTableIndex(tableIndex).setImage(image))
+                        .build());
     }
 
     private static Stream<SnapshotPart> streamColumnPages(int fieldIndex, IntColumn column) {
-        return column.streamPageStarts().mapToObj(firstIndex -> SnapshotPart.newBuilder()
-                .setColumnPage(ColumnPage.newBuilder()
-                        .setFieldIndex(fieldIndex)
-                        .setFirstDeviceIndex(firstIndex)
-                        .setImage(column.encodePage(firstIndex)))
-                .build());
+        return column.streamPageStarts()
+                .mapToObj(firstIndex -> SnapshotPart.newBuilder()
+                        .setColumnPage(ColumnPage.newBuilder()
+                                .setFieldIndex(fieldIndex)
+                                .setFirstDeviceIndex(firstIndex)
+                                .setImage(column.encodePage(firstIndex)))
+                        .build());
     }
 }

@@ -1,14 +1,15 @@
 package io.gridshed.core.device;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * A growable {@code int} array in which every element is 0 until it is set.
@@ -75,7 +76,8 @@ public final class IntColumn {
     /** Returns the page that starts at {@code firstIndex}, with 1, 2 or 4 little-endian bytes per element. */
     ByteString encodePage(int firstIndex) {
         Object page = pages[firstIndex >>> PAGE_SHIFT];
-        ByteBuffer image = ByteBuffer.allocate(PAGE_SIZE * getElementBytes(page)).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer image =
+                ByteBuffer.allocate(PAGE_SIZE * getElementBytes(page)).order(ByteOrder.LITTLE_ENDIAN);
         switch (page) {
             case byte[] bytes -> image.put(0, bytes);
             case char[] chars -> image.asCharBuffer().put(chars);

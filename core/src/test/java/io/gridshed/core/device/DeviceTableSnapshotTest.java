@@ -41,7 +41,9 @@ class DeviceTableSnapshotTest {
         assertThat(restored.findHomeDevices(List.of("h0")).toArray()).containsExactly(0, 1, 2);
         assertThat(restored.findLabelledDevices(DeviceField.FEEDER, List.of("f0")))
                 .isEqualTo(original.findLabelledDevices(DeviceField.FEEDER, List.of("f0")));
-        assertThat(restored.captureParts().toList().equals(original.captureParts().toList()))
+        assertThat(restored.captureParts()
+                        .toList()
+                        .equals(original.captureParts().toList()))
                 .isTrue();
     }
 
@@ -54,7 +56,8 @@ class DeviceTableSnapshotTest {
                         .restoreIdPage(IdPage.newBuilder().setImage(image).build()));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new DeviceTable()
-                        .restoreColumnPage(ColumnPage.newBuilder().setImage(image).build()));
+                        .restoreColumnPage(
+                                ColumnPage.newBuilder().setImage(image).build()));
     }
 
     private static void addDevices(DeviceTable table, int firstIndex, int endIndex) {

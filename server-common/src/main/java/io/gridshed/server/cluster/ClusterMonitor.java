@@ -77,7 +77,6 @@ public final class ClusterMonitor implements AutoCloseable {
                 progressListener.accept(node.site() + " is ready");
             }
         }
-        processes.archiveLoadedClasses();
     }
 
     @Override

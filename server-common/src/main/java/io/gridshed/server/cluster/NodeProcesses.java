@@ -1,6 +1,6 @@
 package io.gridshed.server.cluster;
 
-import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import io.gridshed.client.config.ClusterDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, finds and stops the server processes of a cluster on this machine. A file under {@code run/} names each
@@ -24,16 +22,12 @@ public final class NodeProcesses {
     /** The option that makes {@code gridshed server} exit when its standard input closes. */
     public static final String SUPERVISED_OPTION = "--supervised";
 
-    private static final Path JAVA_COMMAND = Path.of(System.getProperty("java.home"), "bin", "java");
-    private static final String MAIN_CLASS = "io.gridshed.cli.Main";
     private static final List<Integer> SIGNAL_EXIT_STATUSES = List.of(128 + 9, 128 + 15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterDirectory directory;
     private final int nodeCount;
-    private final @Nullable ClassArchive classArchive =
-            ClassArchive.findForThisProcess().orElse(null);
-    private final AtomicBoolean isClassArchiveRequested = new AtomicBoolean();
+
     /** Holds each child's standard input open; a garbage-collected {@link Process} would close it. */
     private final Map<String, Process> children = new ConcurrentHashMap<>();
 
@@ -43,19 +37,20 @@ public final class NodeProcesses {
     }
 
     /**
-     * Starts a node with this process's JDK and class path.
+     * Starts a node as {@code gridshed server} does, with this process's JDK and class path.
      *
      * @param isSupervised whether the node exits when this process does, however it ends
      */
     public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
         Files.createDirectories(directory.resolvePath("logs"));
         Files.createDirectories(directory.resolvePath("run"));
-        List<String> command = new ArrayList<>();
-        command.add(JAVA_COMMAND.toString());
-        command.addAll(prepareJavaOptions(nodeId));
+        List<String> command = new ArrayList<>(
+                List.of("bash", extractResource(nodeId, "run-server.sh").toString()));
+        command.addAll(MachineShare.createForThisMachine(nodeCount)
+                .getJavaOptions(extractResource(nodeId, "compiler-directives.json")));
         command.addAll(extraJavaOptions);
         command.addAll(
-                List.of(MAIN_CLASS, "server", "--config", directory.configFile().toString(), "--node", nodeId));
+                List.of("--", "server", "--config", directory.configFile().toString(), "--node", nodeId));
         if (isSupervised) {
             command.add(SUPERVISED_OPTION);
         }
@@ -63,7 +58,10 @@ public final class NodeProcesses {
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Map<String, String> environment = builder.environment();
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("CLASSPATH", System.getProperty("java.class.path"));
+        environment.put("GRIDSHED_JAVA_OPTIONS", environment.getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", ""));
         Process process = builder.start();
         children.put(nodeId, process);
         Files.writeString(getProcessIdFile(nodeId), process.pid() + "\n");
@@ -111,19 +109,6 @@ public final class NodeProcesses {
         return directory.resolvePath("logs").resolve(nodeId + ".log");
     }
 
-    /** Call this once the nodes are ready, and so have loaded the classes that a start needs. It does not wait. */
-    void archiveLoadedClasses() throws IOException {
-        if (classArchive != null && !isClassArchiveRequested.getAndSet(true)) {
-            var _ = classArchive.startCreation(
-                    JAVA_COMMAND,
-                    children.keySet().stream().map(this::getClassListFile).toList());
-        }
-    }
-
-    private Path getClassListFile(String nodeId) {
-        return directory.resolvePath("run").resolve(nodeId + ".classes");
-    }
-
     private List<ProcessHandle> findProcesses(Collection<String> nodeIds) {
         return nodeIds.stream().map(this::findProcess).flatMap(Optional::stream).toList();
     }
@@ -136,14 +121,10 @@ public final class NodeProcesses {
         return directory.resolvePath("run").resolve(nodeId + ".pid");
     }
 
-    private List<String> prepareJavaOptions(String nodeId) throws IOException {
-        List<String> options = new ArrayList<>(NodeJavaOptions.createForThisMachine(nodeCount)
-                .prepareOptions(directory.resolvePath("run").resolve(nodeId + ".directives.json")));
-        if (classArchive != null) {
-            options.addAll(classArchive.getJavaOptions(getClassListFile(nodeId)));
-        }
-        String userOptions = System.getenv().getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", "");
-        options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(userOptions));
-        return options;
+    /** Each node gets its own copy, because another may still be reading one. */
+    private Path extractResource(String nodeId, String name) throws IOException {
+        return Files.write(
+                directory.resolvePath("run").resolve(nodeId + "." + name),
+                Resources.toByteArray(Resources.getResource(NodeProcesses.class, name)));
     }
 }

@@ -2,16 +2,21 @@ package io.gridshed.server.node;
 
 import io.gridshed.core.time.TimeSource;
 import java.time.Instant;
+import java.util.function.LongSupplier;
 
 /** The operating system's clocks. Server code reads the wall clock nowhere else. */
 public final class SystemTimeSource implements TimeSource {
     public static final SystemTimeSource INSTANCE = new SystemTimeSource();
 
+    /** The simulator's {@code ClockOffsetAgent} replaces this through reflection. */
+    @SuppressWarnings({"FieldCanBeFinal", "NonFinalStaticField"})
+    private static LongSupplier wallClock = System::currentTimeMillis;
+
     private SystemTimeSource() {}
 
     @Override
     public long getEpochMillis() {
-        return System.currentTimeMillis();
+        return wallClock.getAsLong();
     }
 
     public Instant getInstant() {

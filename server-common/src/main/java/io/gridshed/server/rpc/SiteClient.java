@@ -1,7 +1,5 @@
 package io.gridshed.server.rpc;
 
-import java.nio.channels.ClosedChannelException;
-import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -12,6 +10,8 @@ import io.grpc.Deadline;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;

@@ -1,48 +1,33 @@
 package io.gridshed.simulator.fault;
 
+import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDescs;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.instrument.ClassFileTransformer;
-import java.lang.instrument.Instrumentation;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.ProtectionDomain;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * A Java agent that shifts a server's wall clock by the offset in a memory-mapped file. It rewrites the one method
- * through which server code reads that clock, so the server has no fault switch of its own.
+ * A Java agent that shifts a server's wall clock by the offset in a memory-mapped file. It replaces the one field
+ * through which server code reads that clock, so the server has no fault switch of its own. It cannot rewrite the class,
+ * which the JVM loads from its AOT cache before any agent runs.
  */
-public final class ClockOffsetAgent implements ClassFileTransformer {
-    private static final String CLOCK_CLASS = "io/gridshed/server/node/SystemTimeSource";
-    private static final String CLOCK_METHOD = "getEpochMillis";
-
-    private static MemorySegment offsetSegment = MemorySegment.NULL;
+public final class ClockOffsetAgent {
+    private static final VarHandle OFFSET_MILLIS = ValueLayout.JAVA_LONG.varHandle();
 
     private ClockOffsetAgent() {}
 
-    public static void premain(String offsetFile, Instrumentation instrumentation)
-            throws IOException, ClassNotFoundException {
-        offsetSegment = mapOffsetFile(Path.of(offsetFile), Arena.global());
-        var transformer = new ClockOffsetAgent();
-        instrumentation.addTransformer(transformer);
-        Class.forName(CLOCK_CLASS.replace('/', '.'));
-        // While a transformer is registered, the JVM reads every class from its jar, also one that it has archived.
-        instrumentation.removeTransformer(transformer);
-    }
-
-    /** Called by the rewritten method. */
-    public static long getOffsetMillis() {
-        return (long) ValueLayout.JAVA_LONG.varHandle().getVolatile(offsetSegment, 0L);
+    public static void premain(String offsetFile) throws IOException, ReflectiveOperationException {
+        MemorySegment offset = mapOffsetFile(Path.of(offsetFile), Arena.global());
+        LongSupplier shiftedClock = () -> System.currentTimeMillis() + (long) OFFSET_MILLIS.getVolatile(offset, 0L);
+        Field wallClock = SystemTimeSource.class.getDeclaredField("wallClock");
+        wallClock.setAccessible(true);
+        wallClock.set(null, shiftedClock);
     }
 
     static MemorySegment mapOffsetFile(Path file, Arena arena) throws IOException {
@@ -50,29 +35,5 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             return channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES, arena);
         }
-    }
-
-    @Override
-    public byte @Nullable [] transform(
-            @Nullable ClassLoader loader,
-            @Nullable String className,
-            @Nullable Class<?> redefinedClass,
-            @Nullable ProtectionDomain domain,
-            byte[] classBytes) {
-        if (!CLOCK_CLASS.equals(className)) {
-            return null;
-        }
-        ClassTransform addOffset = ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString(CLOCK_METHOD), (code, element) -> {
-                    if (element instanceof ReturnInstruction) {
-                        code.invokestatic(
-                                        ClassDesc.of(ClockOffsetAgent.class.getName()),
-                                        "getOffsetMillis",
-                                        MethodTypeDesc.of(ConstantDescs.CD_long))
-                                .ladd();
-                    }
-                    code.with(element);
-                });
-        return ClassFile.of().transformClass(ClassFile.of().parse(classBytes), addOffset);
     }
 }

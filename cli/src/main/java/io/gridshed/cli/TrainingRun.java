@@ -1,0 +1,97 @@
+package io.gridshed.cli;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Closer;
+import io.gridshed.center.CenterNode;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.region.RegionNode;
+import io.gridshed.server.cluster.Polling;
+import io.gridshed.server.node.FatalErrors;
+import io.gridshed.server.node.NodeContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+
+/**
+ * The workload from which {@code run-server.sh} creates the JDK's AOT cache: a small cluster and a fleet in one JVM, on
+ * loopback. The cache holds the classes that this loads, already linked, and the profiles of its hot methods.
+ */
+public final class TrainingRun {
+    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+    private final Path dataDirectory;
+
+    private TrainingRun(Path dataDirectory) {
+        this.dataDirectory = dataDirectory;
+    }
+
+    /** The only argument is a new directory for the cluster. */
+    public static void main(String[] arguments) throws IOException {
+        Main.configureLogging();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
+        new TrainingRun(Path.of(arguments[0])).runWorkload();
+        System.exit(ExitStatus.SUCCESS);
+    }
+
+    /** Runs an event, restarts every node from a snapshot, and cancels the event. */
+    private void runWorkload() throws IOException {
+        runUntilSuccess("cluster init --base-port=0 --regions=north --center-nodes=1 --reading-interval=5");
+        List<Closer> nodes = startNodes();
+        runUntilSuccess("fleet run --device-count=5000 --duration-s=0 --enroll");
+        CompletableFuture<Void> fleet = CompletableFuture.runAsync(
+                () -> runUntilSuccess("fleet run --device-count=5000 --duration-s=10"), Thread.ofPlatform()::start);
+        runUntilSuccess("event create --event-id=first --target-mw=0.3 --duration=1h --confirm");
+        runUntilSuccess("event create --event-id=second --target-mw=0.3 --duration=1h --confirm");
+        runUntilSuccess("event status first");
+        runUntilSuccess("event cancel first");
+        fleet.join();
+        // A backup makes each log take a snapshot.
+        runUntilSuccess("backup create", dataDirectory.resolve("backup").toString());
+        stopNodes(nodes);
+        startNodes();
+        runUntilSuccess("event cancel second");
+    }
+
+    private List<Closer> startNodes() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.locateCluster(dataDirectory);
+        List<Closer> nodes = new ArrayList<>();
+        for (String nodeId : directory.readConfig().getNodeIds()) {
+            Closer closer = Closer.create();
+            NodeContext context = NodeContext.openContext(directory, nodeId);
+            closer.register(context::close);
+            closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
+            nodes.add(closer);
+        }
+        runUntilSuccess("cluster status");
+        runUntilSuccess("region status");
+        return nodes;
+    }
+
+    /** A node that fails to stop keeps its ports, and so fails the next start. */
+    private static void stopNodes(List<Closer> nodes) {
+        try (var executor = Executors.newCachedThreadPool()) {
+            for (Closer node : nodes) {
+                var _ = executor.submit(() -> {
+                    node.close();
+                    return node;
+                });
+            }
+        }
+    }
+
+    /** The run has the lowest priority, so on a busy machine any command can time out. */
+    private void runUntilSuccess(String command, String... moreArguments) {
+        List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
+        arguments.addAll(List.of(moreArguments));
+        arguments.add("--data-dir=" + dataDirectory);
+        if (!Polling.waitUntil(
+                COMMAND_TIMEOUT, () -> Main.runCommand(arguments.toArray(String[]::new)) == ExitStatus.SUCCESS)) {
+            throw new IllegalStateException("command=\"" + command + "\" failed for timeout=" + COMMAND_TIMEOUT);
+        }
+    }
+}
