@@ -19,8 +19,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks the models in {@code model/} exhaustively, and each of their injected bugs. It needs Spin and gcc. */
 class SpinModelTest {
-    static final List<String> MODELS =
-            List.of("commands.pml", "ownership.pml", "release_token.pml", "restart.pml", "restart_five_voters.pml");
+    static final List<String> MODELS = List.of(
+            "commands.pml",
+            "observations.pml",
+            "ownership.pml",
+            "release_token.pml",
+            "restart.pml",
+            "restart_five_voters.pml");
 
     private static final Path MODEL_DIRECTORY = Path.of("..", "model").toAbsolutePath();
     private static final Pattern BUG_DECLARATION = Pattern.compile("#ifdef (BUG_\\w+)(?: /\\* (\\w+) \\*/)?");

@@ -5,10 +5,8 @@ import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.operator.BootstrapNodes;
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.gateway.digest.DigestPublisher;
-import io.gridshed.gateway.digest.DigestService;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.mqtt.MqttTransport;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.gateway.shard.GatewayCore;
@@ -21,30 +19,21 @@ import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
-import io.grpc.BindableService;
-import io.grpc.Channel;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** A cell node's gateway: its core, its device-facing ports and its digests. */
+/** A cell node's gateway: its core and its device-facing ports. */
 public final class Gateway implements AutoCloseable {
-    private final DigestPublisher digestPublisher;
-    private final DigestService digestService;
+
     private final MqttTransport mqttTransport;
     private final UdpTransport udpTransport;
 
-    private Gateway(
-            DigestPublisher digestPublisher,
-            DigestService digestService,
-            MqttTransport mqttTransport,
-            UdpTransport udpTransport) {
-        this.digestPublisher = digestPublisher;
-        this.digestService = digestService;
+    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport) {
+
         this.mqttTransport = mqttTransport;
         this.udpTransport = udpTransport;
     }
@@ -53,7 +42,7 @@ public final class Gateway implements AutoCloseable {
     public static Gateway startGateway(
             NodeContext context,
             ControlReplica control,
-            DeviceObservations observations,
+            DigestExchange digests,
             ReadingSink readingSink,
             StartupListener listener)
             throws IOException {
@@ -64,23 +53,13 @@ public final class Gateway implements AutoCloseable {
         Map<String, NodeList> nodeLists = config.getRegionNames().stream()
                 .collect(Collectors.toUnmodifiableMap(
                         region -> region, region -> BootstrapNodes.createNodeList(config, region)));
-        List<Channel> peers = context.getPeers().stream()
-                .map(peer -> context.channels().getChannel(peer.id()))
-                .toList();
-        var publisher = new DigestPublisher(node.site(), node.id(), peers, context.createTaskRunner());
         GatewaySettings settings =
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS);
+
         GatewayCore core = GatewayCore.createCore(
                 settings,
                 UdpPorts.PROCESSOR_COUNT,
-                new GatewayDependencies(
-                        control,
-                        observations,
-                        readingSink,
-                        context.timeSource(),
-                        node.site(),
-                        nodeLists,
-                        publisher::publishDigest));
+                new GatewayDependencies(control, digests, readingSink, context.timeSource(), node.site(), nodeLists));
         MqttTransport mqttTransport = MqttTransport.startTransport(
                 core,
                 deviceSecret,
@@ -88,27 +67,17 @@ public final class Gateway implements AutoCloseable {
                 secrets.getNodeCertificateFile(node.id()),
                 secrets.getNodeKeyFile(node.id()));
         UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecret, listener);
-        publisher.startPublishing(observations);
-        var gateway = new Gateway(
-                publisher,
-                new DigestService(node.site(), core.getRegistry(), observations, core::recordPeerDigest),
-                mqttTransport,
-                udpTransport);
+        var gateway = new Gateway(mqttTransport, udpTransport);
+
         gateway.registerMetrics(context.metrics(), core.getCounters());
         return gateway;
     }
 
-    /** Returns the gRPC services that the node's RPC server must offer. */
-    public List<BindableService> getServices() {
-        return List.of(digestService);
-    }
-
     @Override
     public void close() {
-        // The UDP threads drive the core, which writes to the other two.
+        // The UDP threads drive the core, which writes to MQTT connections.
         udpTransport.close();
         mqttTransport.close();
-        digestPublisher.close();
     }
 
     private void registerMetrics(MeterRegistry metrics, GatewayCounters counters) {
@@ -116,8 +85,7 @@ public final class Gateway implements AutoCloseable {
             FunctionCounter.builder(counter.getMetricName(), counters, source -> source.getCount(counter))
                     .register(metrics);
         }
-        FunctionCounter.builder("gridshed.gateway.digests.dropped", digestPublisher, DigestPublisher::getDroppedCount)
-                .register(metrics);
+
         Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
                 .register(metrics);
         Gauge.builder("gridshed.gateway.mqtt.connections", mqttTransport::getConnectionCount)

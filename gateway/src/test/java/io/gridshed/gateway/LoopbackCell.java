@@ -3,6 +3,9 @@ package io.gridshed.gateway;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.DigestStreams;
+import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.gateway.socket.SocketProvider;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -22,7 +25,16 @@ import java.util.Map;
 final class LoopbackCell implements AutoCloseable {
     static final String REGION = "north";
 
-    record Node(NodeContext context, DeviceObservations observations, Gateway gateway, RpcServer rpcServer) {}
+    record Node(
+            NodeContext context,
+            DigestExchange digests,
+            DigestStreams digestStreams,
+            Gateway gateway,
+            RpcServer rpcServer) {
+        DeviceObservations observations() {
+            return digests.getObservations();
+        }
+    }
 
     final ClusterDirectory directory;
     final ClusterConfig config;
@@ -44,19 +56,23 @@ final class LoopbackCell implements AutoCloseable {
     /** Starts the next of the three nodes. */
     Node startNode(SocketProvider provider) throws IOException {
         NodeContext context = NodeContext.openContext(directory, REGION + "-" + (nodes.size() + 1));
-        var observations = new DeviceObservations();
+        ControlReplica control = log.addReplica(Runnable::run);
+        DigestExchange digests =
+                DigestExchange.createExchange(context, control.getState().getRegistry());
         Gateway gateway;
         try (var listener = StartupListener.startListening(context.config(), context.node(), provider)) {
-            gateway = Gateway.startGateway(context, log.addReplica(Runnable::run), observations, readings, listener);
+            gateway = Gateway.startGateway(context, control, digests, readings, listener);
         } catch (IOException e) {
             context.close();
             throw e;
         }
+        DigestStreams streams = DigestStreams.startStreams(context, digests, control::startReadBarrier);
         nodes.add(new Node(
                 context,
-                observations,
+                digests,
+                streams,
                 gateway,
-                RpcServer.startServer(context.node(), context.secrets(), gateway.getServices())));
+                RpcServer.startServer(context.node(), context.secrets(), List.of(streams))));
         return nodes.getLast();
     }
 
@@ -64,6 +80,7 @@ final class LoopbackCell implements AutoCloseable {
     public void close() {
         for (Node node : nodes) {
             node.gateway().close();
+            node.digestStreams().close();
             node.rpcServer().close();
             node.context().close();
         }

@@ -20,7 +20,7 @@ class PushTest {
     private static final int DEVICE_COUNT = 300;
 
     @Test
-    void reachesEveryDeviceOverLossyNetworkAndInformsEveryNode() {
+    void reachesEveryDeviceOverLossyNetworkAndInformsBothReplicas() {
         var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
         cell.lossProbability = 0.05;
 
@@ -31,6 +31,10 @@ class PushTest {
         assertThat(findPushes(cell)).hasSizeBetween(DEVICE_COUNT, DEVICE_COUNT * 3 / 2);
         for (SimulatedCell.Node node : cell.nodes) {
             for (int deviceIndex = 0; deviceIndex < DEVICE_COUNT; deviceIndex++) {
+                if (!node.digests.getRanks().isLocalReplica(deviceIndex)) {
+                    assertThat(node.observations.getConfirmedIndex(deviceIndex)).isZero();
+                    continue;
+                }
                 assertThat(node.observations.getConfirmedIndex(deviceIndex))
                         .isEqualTo(cell.log.getCommittedState().getAppliedIndex());
                 assertThat(PowerMeasurement.getPowerWatts(node.observations.getMeasurement(deviceIndex)))

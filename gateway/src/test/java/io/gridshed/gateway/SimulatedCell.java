@@ -6,10 +6,11 @@ import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
-import io.gridshed.gateway.digest.Digests;
-import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.SimulatedDigestStreams;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayDependencies;
@@ -186,7 +187,8 @@ final class SimulatedCell {
     /** One gateway process. */
     final class Node {
         final MemoryControlLog.Replica control;
-        final DeviceObservations observations = new DeviceObservations();
+        final DigestExchange digests;
+        final DeviceObservations observations;
         final GatewayCore core;
         final DatagramInput deviceInput;
         final DatagramInput backlogInput;
@@ -196,16 +198,22 @@ final class SimulatedCell {
 
         private final int nodeIndex;
         private final List<? extends Worker> shards;
+        private final SimulatedDigestStreams digestStreams;
 
         private Node(int nodeIndex) {
             this.nodeIndex = nodeIndex;
             control = log.addReplica(task -> clock.scheduleTask(barrierLatencyMillis, task));
             Map<String, NodeList> nodeLists = Map.of("north", NODE_LIST, "south", OTHER_NODE_LIST);
+            digests = new DigestExchange(
+                    new NodeRanks(
+                            NODE_LIST,
+                            NODE_LIST.getNodes().get(nodeIndex),
+                            control.getState().getRegistry()),
+                    clock);
+            observations = digests.getObservations();
+            digestStreams = new SimulatedDigestStreams(digests);
             core = GatewayCore.createCore(
-                    settings,
-                    1,
-                    new GatewayDependencies(
-                            control, observations, readings, clock, "north", nodeLists, this::publishDigest));
+                    settings, 1, new GatewayDependencies(control, digests, readings, clock, "north", nodeLists));
             var binding =
                     new CoapBinding(core, DEVICE_SECRET, random, _ -> this::sendDatagram, _ -> this::sendDatagram);
             shards = defersStartupRequests
@@ -217,6 +225,7 @@ final class SimulatedCell {
 
         private void runWorkers() {
             if (!isPaused) {
+                exchangeDigests();
                 shards.forEach(Node::runUntilIdle);
                 core.getBacklogWorkers().workers().forEach(Node::runUntilIdle);
             }
@@ -229,15 +238,15 @@ final class SimulatedCell {
             }
         }
 
-        private void publishDigest(Digest digest) {
+        private void exchangeDigests() {
             for (Node peer : nodes) {
-                if (peer.nodeIndex != nodeIndex && !peer.control.isCutOff && !control.isCutOff) {
-                    clock.scheduleTask(10, () -> {
-                        Digests.applyDigest(digest, peer.observations);
-                        peer.core.recordPeerDigest("north" + nodeIndex);
-                    });
-                }
+                digestStreams.renewSubscription(peer.digests, (_, delivery) -> {
+                    if (!peer.control.isCutOff && !control.isCutOff) {
+                        clock.scheduleTask(10, delivery);
+                    }
+                });
             }
+            digestStreams.sendDigestsIfDue(clock.getElapsedMillis());
         }
 
         /** It ignores the write deadline, so that tests observe what the core itself decides to send. */

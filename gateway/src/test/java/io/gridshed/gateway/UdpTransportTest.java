@@ -10,8 +10,8 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.operator.BootstrapNodes;
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.socket.SocketProvider;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.NodeAddress;
@@ -41,6 +41,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class UdpTransportTest {
     private static final int DEVICE_COUNT = 100;
@@ -80,7 +81,7 @@ class UdpTransportTest {
 
     @ParameterizedTest
     @MethodSource("listProviders")
-    void runsEventAndBacklogAndInformsEveryNode(SocketProvider provider) throws IOException {
+    void runsEventAndBacklogAndInformsBothReplicas(SocketProvider provider) throws IOException {
         for (int count = 0; count < 3; count++) {
             cell.startNode(provider);
         }
@@ -89,7 +90,7 @@ class UdpTransportTest {
         assertThat(cell.readings.countReadings(Priority.BACKLOG)).isGreaterThan(560L * DEVICE_COUNT);
 
         cell.log.curtailAllDevices("E1");
-        runDevicesUntil(() -> cell.nodes.stream().allMatch(node -> isFullyConfirmed(node.observations())));
+        runDevicesUntil(() -> cell.nodes.stream().allMatch(node -> isFullyConfirmed(node.digests())));
         assertThat(devices).allMatch(device -> device.agent.isCurtailing());
 
         cell.log.cancelEvent();
@@ -101,12 +102,17 @@ class UdpTransportTest {
 
     @Test
     void startingNodeCopiesObservationsOfPeer() throws IOException {
-        DeviceObservations first = cell.startNode(SocketProvider.getDefault()).observations();
-        first.recordContact(42, 1234);
+        DigestExchange first = cell.startNode(SocketProvider.getDefault()).digests();
+        IntStream.range(0, DEVICE_COUNT)
+                .forEach(index -> first.getObservations().recordContact(index, 1234));
 
-        DeviceObservations second = cell.startNode(SocketProvider.getDefault()).observations();
+        DigestExchange second = cell.startNode(SocketProvider.getDefault()).digests();
 
-        await().atMost(Duration.ofMinutes(1)).until(() -> second.getLastHeardMillis(42) == 1234);
+        RoaringBitmap expected = first.getObservations().findObservedDevices(second.getRanks()::isLocalReplica);
+        assertThat(expected.getCardinality()).isBetween(DEVICE_COUNT / 3, DEVICE_COUNT - 1);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        second.getObservations().findObservedDevices(_ -> true).equals(expected));
     }
 
     @Test
@@ -146,10 +152,11 @@ class UdpTransportTest {
         }
     }
 
-    private boolean isFullyConfirmed(DeviceObservations observations) {
+    private boolean isFullyConfirmed(DigestExchange digests) {
         long expectedIndex = cell.log.getCommittedState().getAppliedIndex();
         return IntStream.range(0, DEVICE_COUNT)
-                .allMatch(index -> observations.getConfirmedIndex(index) == expectedIndex);
+                .filter(digests.getRanks()::isLocalReplica)
+                .allMatch(index -> digests.getObservations().getConfirmedIndex(index) == expectedIndex);
     }
 
     private void runDevicesUntil(BooleanSupplier condition) {

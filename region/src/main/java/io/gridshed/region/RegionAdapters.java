@@ -1,8 +1,9 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
@@ -19,19 +20,15 @@ public interface RegionAdapters {
 
     /** Starts proposing rounds, and returns what answers the center's quotes. */
     default CapacityQuoter startRounds(
-            NodeContext context, RegionControl control, DeviceObservations observations, Closer closer) {
+            NodeContext context, RegionControl control, RegionObservations observations, Closer closer) {
         RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
         closer.register(scheduler::close);
         return scheduler;
     }
 
-    /** Starts serving devices, and returns the gateway's RPC services. */
-    List<BindableService> startGateway(
-            NodeContext context,
-            RegionControl control,
-            DeviceObservations observations,
-            ReadingSink readingSink,
-            Closer closer)
+    /** Starts serving devices. */
+    void startGateway(
+            NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
             throws IOException;
 
     void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException;

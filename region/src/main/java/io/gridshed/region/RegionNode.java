@@ -1,10 +1,15 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.DigestStreams;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.dispatch.RoundScheduler;
+import io.gridshed.region.observation.CellQueryExecutor;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.readings.UploadRelay;
 import io.gridshed.region.results.RegionResults;
@@ -41,10 +46,16 @@ public final class RegionNode {
     /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
     public static RunningNode.OperatorApi startSubsystems(NodeContext context, RegionAdapters adapters, Closer closer)
             throws IOException {
-        var observations = new DeviceObservations();
-        RegionControl control = RegionControl.startControl(context, observations);
+        var state = new RegionStateMachine();
+        DigestExchange digests = DigestExchange.createExchange(context, state.getRegistry());
+        var queries = new CellQueryExecutor(context, state, digests, RoundScheduler.readSettings(context));
+        var observations = new RegionObservations(state, digests.getObservations(), queries);
+        RegionControl control = RegionControl.startControl(context, state, observations);
         closer.register(control::close);
-        List<BindableService> services = new ArrayList<>();
+        DigestStreams digestStreams = DigestStreams.startStreams(context, digests, control.getLog()::readBarrier);
+        closer.register(digestStreams::close);
+        List<BindableService> services =
+                new ArrayList<>(List.of(digestStreams, queries.createService(control.getLog()::readBarrier)));
         Map<String, ReplicatedLog> logs = new HashMap<>(Map.of(LogKind.CONTROL.getLogName(), control.getLog()));
         ReadingSink readingSink;
         if (context.node().isVoter()) {
@@ -72,7 +83,7 @@ public final class RegionNode {
         }
 
         services.addAll(control.createServices(adapters.startRounds(context, control, observations, closer)));
-        services.addAll(adapters.startGateway(context, control, observations, readingSink, closer));
+        adapters.startGateway(context, control, digests, readingSink, closer);
         adapters.startRpcServer(context, services, closer);
 
         List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));

@@ -1,9 +1,9 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.gateway.Gateway;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.ReadingsStorage;
@@ -31,16 +31,11 @@ record SystemAdapters(StartupListener listener) implements RegionAdapters {
     }
 
     @Override
-    public List<BindableService> startGateway(
-            NodeContext context,
-            RegionControl control,
-            DeviceObservations observations,
-            ReadingSink readingSink,
-            Closer closer)
+    public void startGateway(
+            NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
             throws IOException {
-        Gateway gateway = Gateway.startGateway(context, control, observations, readingSink, listener);
+        Gateway gateway = Gateway.startGateway(context, control, digests, readingSink, listener);
         closer.register(gateway::close);
-        return gateway.getServices();
     }
 
     @Override

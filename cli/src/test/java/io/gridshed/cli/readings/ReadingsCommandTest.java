@@ -10,6 +10,8 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -18,6 +20,7 @@ import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.ReadingsStorage;
@@ -76,13 +79,15 @@ class ReadingsCommandTest {
         NodeContext region = NodeContext.openContext(
                 cluster, config.getSiteNodes("north").getFirst().id());
         CLOSER.register(region::close);
-        control = RegionControl.startControl(region, OBSERVATIONS);
+        var state = new RegionStateMachine();
+        var observations = PartitionReader.readWholeRegion(state, OBSERVATIONS, DispatchSettings.DEFAULT);
+        control = RegionControl.startControl(region, state, observations);
         CLOSER.register(control::close);
         ResultStore results = ResultStore.openStore(region);
         readings = RegionReadings.startReadings(
                 region,
                 control,
-                OBSERVATIONS,
+                observations,
                 results,
                 results,
                 ReadingsStorage.openStorage(region, CompletableFuture.completedFuture(null)));

@@ -1,5 +1,8 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.observation.proto.CohortAggregate;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The curtailed or the released devices of one stratum, grouped by the time since they entered that state. */
@@ -29,6 +32,25 @@ final class Cohorts {
     /** Adds a device that is in this state but has not reported its power in it recently. */
     void addUnreportedDevice(long ageMillis) {
         unreportedCounts[getPeriodIndex(ageMillis)]++;
+    }
+
+    void addAggregates(List<CohortAggregate> cohorts) {
+        for (CohortAggregate cohort : cohorts) {
+            reports[cohort.getPeriodIndex()].addSums(cohort.getReports());
+            unreportedCounts[cohort.getPeriodIndex()] += cohort.getUnreportedCount();
+        }
+    }
+
+    /** Returns the cohorts that are not empty. */
+    List<CohortAggregate> toAggregates() {
+        return IntStream.range(0, PERIOD_COUNT)
+                .filter(period -> countDevices(period) > 0)
+                .mapToObj(period -> CohortAggregate.newBuilder()
+                        .setPeriodIndex(period)
+                        .setReports(reports[period].toSums())
+                        .setUnreportedCount(unreportedCounts[period])
+                        .build())
+                .toList();
     }
 
     Moments getReports(int periodIndex) {

@@ -2,12 +2,28 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.Partition;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.util.function.IntPredicate;
 
-/** The devices' latest power reports, judged at {@code nowMillis}. */
-record DeviceReports(DeviceRegistry registry, DeviceObservations observations, long nowMillis, long timeoutMillis) {
+/**
+ * One node's latest power reports, judged at {@code nowMillis}.
+ *
+ * @param isReplica see {@link Partition}
+ */
+record DeviceReports(
+        DeviceRegistry registry,
+        DeviceObservations observations,
+        IntPredicate isReplica,
+        long nowMillis,
+        long timeoutMillis) {
+    /** Returns whether the node would know of a recent message of the device. */
+    boolean isCovered(int deviceIndex) {
+        return isReplica.test(deviceIndex) || nowMillis - observations.getLastHeardMillis(deviceIndex) <= timeoutMillis;
+    }
+
     /**
      * Returns the device's newest measurement, with its power clamped to the enrolled range. Both arms are clamped
      * alike: discarding such reports would depend on treatment, because a curtailed faulty meter reads a valid 0.
@@ -29,14 +45,6 @@ record DeviceReports(DeviceRegistry registry, DeviceObservations observations, l
     /** Returns whether {@link #getMeasurement} is known. */
     boolean isReporting(int deviceIndex) {
         return isUsable(deviceIndex, observations.getMeasurement(deviceIndex));
-    }
-
-    /**
-     * Returns whether the device's readings show no meter fault. Ask only before the device is randomized: a later
-     * answer may depend on its treatment.
-     */
-    boolean isQualified(int deviceIndex) {
-        return !observations.isDisqualified(deviceIndex);
     }
 
     private long clampPower(int deviceIndex, long measurement) {

@@ -1,12 +1,9 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Holdout;
@@ -101,8 +98,8 @@ final class DeviceSelector {
     /** Prepares a round of an event that has selected no device. */
     Selection prepareFirstSelection(EventSpec spec, long nowMillis, long orderKey) {
         CandidateSurvey survey = getSurvey(spec, nowMillis);
-        var index = new EventIndex(
-                survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata(), state.getAppliedIndex());
+        var index =
+                new EventIndex(survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata());
         indexesByEventId.put(spec.getEventId(), index);
         return new Selection(index, findAvailability(spec, survey, nowMillis), Optional.empty());
     }
@@ -112,7 +109,7 @@ final class DeviceSelector {
         EventSpec spec = event.getSpec();
         EventIndex index = indexesByEventId.get(event.getEventId());
         if (index == null || !index.matchesDesign(event.design())) {
-            index = new EventIndex(event.design(), Strata.fromDesign(event.design()), state.getAppliedIndex());
+            index = new EventIndex(event.design(), Strata.fromDesign(event.design()));
         }
         CandidateScan scan =
                 CandidateScan.scanScope(state, overlaps, spec, index.getStrata().getCandidates(), nowMillis);
@@ -132,7 +129,7 @@ final class DeviceSelector {
 
         Strata strata = index.getStrata();
         var overlap = overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap());
-        overlap.usedByOthers().andNot(findLastReleased(event, index, overlap.usedByOthers()));
+        overlap.usedByOthers().andNot(index.findLastReleased(event, state.getShadows(), overlap.usedByOthers()));
         Availability availability = createAvailability(
                 spec,
                 strata,
@@ -142,17 +139,6 @@ final class DeviceSelector {
                         spec, RoaringBitmap.andNot(strata.getCandidates(), event.assignedDevices()), nowMillis),
                 isProvisional(scan, strata, nowMillis));
         return new Selection(index, availability, lateDesign);
-    }
-
-    /** Returns those of {@code devices} whose newest command is a release by {@code event}, which bears their rebound. */
-    private RoaringBitmap findLastReleased(RegionEvent event, EventIndex index, RoaringBitmap devices) {
-        RoaringBitmap released = RoaringBitmap.and(devices, event.selectedDevices());
-        released.andNot(event.assignedDevices());
-        return Bitmaps.filterBitmap(released, deviceIndex -> {
-            AssignmentChange release = event.changes().get(index.getLastChangeIndex(deviceIndex));
-            return release.cause() != AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT
-                    && release.logIndex() == state.getShadows().getCommandIndex(deviceIndex);
-        });
     }
 
     /** The rising thresholds keep the number of strata small when devices arrive a few at a time. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.gridshed.core.format.StoredMessages;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
@@ -35,8 +36,9 @@ public final class DispatchWarmUp {
     private final long nowMillis;
 
     private DispatchWarmUp(DispatchSettings settings, long nowMillis) {
-        planner = new RoundPlanner(state, observations, settings);
-        presencePlanner = new PresencePlanner(state, new ObservedPresence(state, observations, settings));
+        RegionObservations region = PartitionReader.readWholeRegion(state, observations, settings);
+        planner = new RoundPlanner(region, settings);
+        presencePlanner = new PresencePlanner(state, new ObservedPresence(region, settings));
         this.nowMillis = nowMillis;
     }
 

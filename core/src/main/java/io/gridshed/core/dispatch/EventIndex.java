@@ -4,34 +4,31 @@ import com.google.common.collect.Lists;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.ShadowTable;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.KeyedOrder;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Per-device views of one event's design and history, in 15 to 50 bytes per candidate. It is derived from the log alone, so a
- * new leader rebuilds it. Not thread-safe.
+ * Per-device views of one event's design and history, in 12 to 17 bytes per member of its strata, which may be
+ * restricted to a partition. It is derived from the log alone. Not thread-safe.
  */
 final class EventIndex {
-    /** Up to this many device indexes per candidate, a device's slot is its index. */
-    private static final int DENSE_SLOTS_PER_CANDIDATE = 4;
 
     private final EventDesign design;
     private final Strata strata;
     private final Holdout holdout;
     private final OverlapIndex.FinishedOverlap finishedOverlap;
-    /** The candidates in ascending order, or null if slots are device indexes. */
-    private final int @Nullable [] sparseCandidates;
+    private final CandidateSlots slots;
 
     // The first round needs none of the per-device arrays, so the first indexChanges allocates them.
     private char[] stratumIndexes = {};
@@ -41,29 +38,20 @@ final class EventIndex {
     /** Seconds from the survey until each selected device should leave the event, or {@link Integer#MAX_VALUE}. */
     private int[] rotationSeconds = {};
 
-    private ThermostatActivity thermostatActivity = new ThermostatActivity();
-    private final long creationLogIndex;
     private int indexedChangeCount;
 
-    EventIndex(EventDesign design, Strata strata, long creationLogIndex) {
-
-        this.creationLogIndex = creationLogIndex;
+    EventIndex(EventDesign design, Strata strata) {
         this.design = design;
         this.strata = strata;
         holdout = Holdout.fromDesign(design);
         finishedOverlap = new OverlapIndex.FinishedOverlap();
-        RoaringBitmap candidates = strata.getCandidates();
-        boolean isDense =
-                !candidates.isEmpty() && candidates.getCardinality() > candidates.last() / DENSE_SLOTS_PER_CANDIDATE;
-        sparseCandidates = isDense ? null : candidates.toArray();
+        slots = new CandidateSlots(strata.getCandidates());
     }
 
     /** Returns the index that results if a round commits {@code lateDesign}. It has taken in no change yet. */
     EventIndex appendStrata(EventDesign lateDesign) {
         EventDesign extended = EventDesigns.appendStrata(design, lateDesign, 0);
-        var index = new EventIndex(extended, Strata.fromDesign(extended), creationLogIndex);
-        index.thermostatActivity = thermostatActivity;
-        return index;
+        return new EventIndex(extended, Strata.fromDesign(extended));
     }
 
     /** Returns whether this indexes {@code committed}, and not the design of a round that was never applied. */
@@ -81,7 +69,7 @@ final class EventIndex {
         Map<String, Long> limitMillisByProgram = new HashMap<>();
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
-            change.addedDevices().forEach((int deviceIndex) -> {
+            RoaringBitmap.and(change.addedDevices(), strata.getCandidates()).forEach((int deviceIndex) -> {
                 lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount;
                 if (startCounts[getSlot(deviceIndex)]++ == 0) {
                     long limitMillis = limitMillisByProgram.computeIfAbsent(
@@ -91,7 +79,7 @@ final class EventIndex {
                             deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
                 }
             });
-            change.releasedDevices().forEach((int deviceIndex) -> {
+            RoaringBitmap.and(change.releasedDevices(), strata.getCandidates()).forEach((int deviceIndex) -> {
                 int slot = getSlot(deviceIndex);
                 if (change.timeMillis()
                         < event.changes().get(lastChangeIndexes[slot]).notBeforeMillis()) {
@@ -105,18 +93,15 @@ final class EventIndex {
 
     /** Returns a candidate's position in per-device arrays, whose length is proportional to the number of candidates. */
     int getSlot(int deviceIndex) {
-        return sparseCandidates == null ? deviceIndex : Arrays.binarySearch(sparseCandidates, deviceIndex);
+        return slots.getSlot(deviceIndex);
     }
 
     /** Returns a set in which a candidate's slot is set if it is among {@code devices}. */
     BitSet toSlots(RoaringBitmap devices) {
-        if (sparseCandidates == null) {
-            return BitSetUtil.bitsetOf(devices);
-        }
-        var slots = new BitSet(sparseCandidates.length);
+        var members = new BitSet(stratumIndexes.length);
         RoaringBitmap.and(devices, strata.getCandidates())
-                .forEach((int deviceIndex) -> slots.set(getSlot(deviceIndex)));
-        return slots;
+                .forEach((int deviceIndex) -> members.set(getSlot(deviceIndex)));
+        return members;
     }
 
     Holdout getHoldout() {
@@ -127,13 +112,15 @@ final class EventIndex {
         return finishedOverlap;
     }
 
-    /** Returns the only part that comes from reports instead of the log. */
-    ThermostatActivity getThermostatActivity() {
-        return thermostatActivity;
-    }
-
-    long getCreationLogIndex() {
-        return creationLogIndex;
+    /** Returns those of {@code devices} whose newest command is a release by {@code event}, which bears their rebound. */
+    RoaringBitmap findLastReleased(RegionEvent event, ShadowTable shadows, RoaringBitmap devices) {
+        RoaringBitmap released = RoaringBitmap.and(devices, event.selectedDevices());
+        released.andNot(event.assignedDevices());
+        return Bitmaps.filterBitmap(released, deviceIndex -> {
+            AssignmentChange release = event.changes().get(getLastChangeIndex(deviceIndex));
+            return release.cause() != AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT
+                    && release.logIndex() == shadows.getCommandIndex(deviceIndex);
+        });
     }
 
     EventDesign getDesign() {
@@ -167,7 +154,7 @@ final class EventIndex {
     }
 
     private void allocateArrays() {
-        int slotCount = sparseCandidates == null ? strata.getCandidates().last() + 1 : sparseCandidates.length;
+        int slotCount = strata.getCandidates().getCardinality();
         stratumIndexes = new char[slotCount];
         lastChangeIndexes = new int[slotCount];
         startCounts = new byte[slotCount];

@@ -1,5 +1,7 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.observation.proto.MomentSums;
+
 /** The count, mean and variance of a sample of power values. Unlike a running mean, it needs no division per value. */
 final class Moments {
     private long count;
@@ -16,6 +18,20 @@ final class Moments {
         count += other.count;
         sum += other.sum;
         sumOfSquares += other.sumOfSquares;
+    }
+
+    void addSums(MomentSums sums) {
+        count += sums.getCount();
+        sum += sums.getSum();
+        sumOfSquares += sums.getSumOfSquares();
+    }
+
+    MomentSums toSums() {
+        return MomentSums.newBuilder()
+                .setCount(count)
+                .setSum(sum)
+                .setSumOfSquares(sumOfSquares)
+                .build();
     }
 
     long getCount() {

@@ -142,7 +142,7 @@ final class RoundControl {
         if (inputs.responses().stream().anyMatch(StratumResponse::isSuspended)) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD);
         }
-        if (inputs.getIndex().getThermostatActivity().hasDeadMeters()) {
+        if (inputs.hasDeadMeters()) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS);
         }
         if (!measurement.hasShedWatts()) {

@@ -24,7 +24,8 @@ record RoundInputs(
         SettlingModel.Forecast settling,
         double eventHours,
         ControllerState learnedState,
-        RoaringBitmap withdrawn) {
+        RoaringBitmap withdrawn,
+        boolean hasDeadMeters) {
     EventIndex getIndex() {
         return selection.index();
     }

@@ -3,7 +3,8 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
@@ -23,13 +24,13 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class RoundPlanner {
     private final RegionState state;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
     private final DispatchSettings settings;
     private final DeviceSelector selector;
 
-    public RoundPlanner(RegionState state, DeviceObservations observations, DispatchSettings settings) {
+    public RoundPlanner(RegionObservations observations, DispatchSettings settings) {
 
-        this.state = state;
+        state = observations.state();
         this.observations = observations;
         this.settings = settings;
         selector = new DeviceSelector(state, settings);
@@ -58,15 +59,15 @@ public final class RoundPlanner {
     }
 
     /**
-     * Returns the next round of a running event.
+     * Returns the next round of a running event. Once the event has selected a device, this waits for the other nodes.
      *
      * @param orderKey a fresh random value; it becomes the key of the order if no device has been selected yet
      */
     public RoundEntry planRound(RegionEvent event, long nowMillis, long orderKey) {
         EventSpec spec = event.getSpec();
-        DeviceReports reports = getReports(nowMillis);
+
         boolean hasSelection = !event.selectedDevices().isEmpty();
-        RoundInputs inputs = hasSelection ? measureInputs(event, reports) : surveyInputs(spec, nowMillis, orderKey);
+        RoundInputs inputs = hasSelection ? measureInputs(event, nowMillis) : surveyInputs(spec, nowMillis, orderKey);
         long beginMillis =
                 CommandTimes.getPlannedBeginMillis(spec, inputs.learnedState().getLeadMillis());
         var control = new RoundControl(event, inputs, settings, nowMillis);
@@ -105,16 +106,20 @@ public final class RoundPlanner {
                 ControllerState.newBuilder()
                         .setLeadMillis(RoundSchedule.computeLeadMillis(index, curves, settings))
                         .build(),
-                new RoaringBitmap());
+                new RoaringBitmap(),
+                /* hasDeadMeters= */ false);
     }
 
-    private RoundInputs measureInputs(RegionEvent event, DeviceReports reports) {
-        DeviceSelector.Selection selection = selector.prepareLaterSelection(event, reports.nowMillis());
+    private RoundInputs measureInputs(RegionEvent event, long nowMillis) {
+        List<EventAggregate> partitions = observations.sampleEvent(event, nowMillis);
+        DeviceSelector.Selection selection = selector.prepareLaterSelection(event, nowMillis);
         EventIndex index = selection.index();
-        var sampler = new EventSampler(event, index, reports, settings);
-        List<StratumSample> samples =
-                sampler.sampleStrata(selection.availability().usedByOthers());
-        long elapsedMillis = reports.nowMillis() - sampler.getInitialBeginMillis();
+        var history = new AssignmentHistory(event, index, settings);
+        EventSample eventSample = EventSample.combinePartitions(event, index.getStrata(), partitions, settings);
+        List<StratumSample> samples = eventSample.strata();
+        boolean hasInitialCohort = eventSample.hasInitialCohort(
+                history.getInitialChange().addedDevices().getCardinality());
+        long elapsedMillis = nowMillis - history.getInitialBeginMillis();
         double elapsedHours =
                 (double) Math.max(0, elapsedMillis) / settings.previewInterval().toMillis();
         var settling = new SettlingModel(
@@ -127,11 +132,12 @@ public final class RoundPlanner {
         List<StratumResponse> responses = settling.getResponses();
         RoaringBitmap overdue = RoaringBitmap.or(
                 samples.stream().map(sample -> sample.overdueDevices).iterator());
-        DevicePools pools = sampler.findPools(selection.availability(), overdue);
+        DevicePools pools = history.findPools(
+                selection.availability(), state.getCandidateTable().presence().reportingDevices(), overdue, nowMillis);
         SupplyCurve supply = pools.createSupplyCurve(responses);
         double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);
         double departedWatts =
-                sumWatts(sampler.findDepartedDevices(), index.getStrata(), responses, StratumResponse::releaseWatts);
+                sumWatts(history.findDepartedDevices(), index.getStrata(), responses, StratumResponse::releaseWatts);
         // A command that cannot be replaced stays, in case its device returns.
         boolean canReplace = overdueWatts <= supply.getCapacityWatts();
         Optional<ShedEstimate> estimate = ShedEstimate.combineStrata(
@@ -149,9 +155,14 @@ public final class RoundPlanner {
                         .setLeadMillis(event.controllerState().getLeadMillis())
                         .addAllSettling(settling.getStates())
                         .addAllResponseSamples(ResponseCurves.addReports(
-                                event, samples.subList(0, event.design().getStrataCount()), elapsedMillis, settings))
+                                event,
+                                samples.subList(
+                                        0, hasInitialCohort ? event.design().getStrataCount() : 0),
+                                elapsedMillis,
+                                settings))
                         .build(),
-                canReplace && estimate.isPresent() ? overdue : new RoaringBitmap());
+                canReplace && estimate.isPresent() ? overdue : new RoaringBitmap(),
+                eventSample.hasDeadMeters());
     }
 
     private static double sumWatts(
@@ -182,13 +193,5 @@ public final class RoundPlanner {
                         design.getStrata(i).getControllableWatts(),
                         curves.getInitialRatio(strata.getDeviceType(i))))
                 .toList();
-    }
-
-    private DeviceReports getReports(long nowMillis) {
-        return new DeviceReports(
-                state.getRegistry(),
-                observations,
-                nowMillis,
-                settings.presenceTimeout().toMillis());
     }
 }

@@ -21,7 +21,10 @@ record ShedEstimate(
         double withdrawnWatts,
         double reportAgeSeconds) {
     /** With a smaller share of the treated arm reporting beside a control group, the shed is unknown. */
-    private static final double MINIMUM_COVERAGE = 0.25;
+    private static final double MINIMUM_REPORTING_FRACTION = 0.25;
+
+    /** With a larger share of the treated arm uncovered, the shed is unknown. Two of five nodes leave a tenth uncovered. */
+    private static final double MAXIMUM_UNCOVERED_FRACTION = 0.25;
 
     /** The estimate of an event that has selected no device. */
     static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0, 0);
@@ -38,13 +41,17 @@ record ShedEstimate(
         double variance = 0;
         double pendingWatts = 0;
         long treatedCount = 0;
+        long reportingCount = 0;
         long coveredCount = 0;
+        long uncoveredCount = 0;
         var reportAgeMillis = new Moments();
         for (int i = 0; i < samples.size(); i++) {
             StratumSample sample = samples.get(i);
             StratumResponse response = responses.get(i);
             treatedCount += sample.treatedCount;
-            coveredCount += sample.reportingTreatedCount;
+            reportingCount += sample.reportingTreatedCount;
+            coveredCount += sample.coveredTreatedCount;
+            uncoveredCount += sample.uncoveredTreatedCount;
             pendingWatts += sample.pendingAdditionCount * response.additionWatts()
                     - sample.pendingReleaseCount * response.releaseWatts();
             Moments controls = sample.controlPower;
@@ -69,15 +76,19 @@ record ShedEstimate(
                     + curtailed.variance()
                     + released.variance();
         }
-        return coveredCount < MINIMUM_COVERAGE * treatedCount
-                ? Optional.empty()
-                : Optional.of(new ShedEstimate(
-                        shedWatts,
-                        estimatedWatts,
-                        Math.sqrt(variance),
-                        pendingWatts,
-                        departedWatts,
-                        withdrawnWatts,
-                        reportAgeMillis.getMean() / 1000));
+        if (reportingCount < MINIMUM_REPORTING_FRACTION * treatedCount
+                || uncoveredCount > MAXIMUM_UNCOVERED_FRACTION * (coveredCount + uncoveredCount)) {
+            return Optional.empty();
+        }
+        // A hash assigns devices to nodes, so the covered devices are a random sample of the treated arm.
+        double weight = 1 + (double) uncoveredCount / Math.max(1, coveredCount);
+        return Optional.of(new ShedEstimate(
+                weight * shedWatts,
+                weight * estimatedWatts,
+                weight * Math.sqrt(variance),
+                weight * pendingWatts,
+                departedWatts,
+                withdrawnWatts,
+                reportAgeMillis.getMean() / 1000));
     }
 }

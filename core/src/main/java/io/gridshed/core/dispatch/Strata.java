@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The candidates of an event by stratum, decoded from its design. Thread-safe; the bitmaps must not be modified. */
@@ -19,20 +20,25 @@ public final class Strata {
     private final List<RoaringBitmap> members = new ArrayList<>();
     private final LongList surveyMillis = new LongArrayList();
 
-    private Strata(EventDesign design) {
+    private Strata(EventDesign design, UnaryOperator<RoaringBitmap> filterDevices) {
         this.design = design;
         long timeMillis = design.getSurveyMillis();
         List<ByteString> planes = design.getStratumBitPlanesList();
         for (LateSurvey next : design.getLateSurveysList()) {
-            decodeSurvey(planes, next.getFirstStratumIndex() - members.size(), timeMillis);
+            decodeSurvey(planes, filterDevices, next.getFirstStratumIndex() - members.size(), timeMillis);
             timeMillis = next.getSurveyMillis();
             planes = next.getStratumBitPlanesList();
         }
-        decodeSurvey(planes, design.getStrataCount() - members.size(), timeMillis);
+        decodeSurvey(planes, filterDevices, design.getStrataCount() - members.size(), timeMillis);
     }
 
     public static Strata fromDesign(EventDesign design) {
-        return new Strata(design);
+        return new Strata(design, UnaryOperator.identity());
+    }
+
+    /** Returns the strata with only those members that are among {@code devices}. */
+    static Strata fromDesign(EventDesign design, RoaringBitmap devices) {
+        return new Strata(design, plane -> RoaringBitmap.and(plane, devices));
     }
 
     public int getStratumCount() {
@@ -77,9 +83,13 @@ public final class Strata {
         return DeviceType.valueOf(design.getStrata(stratumIndex).getDeviceType());
     }
 
-    private void decodeSurvey(List<ByteString> encodedPlanes, int stratumCount, long timeMillis) {
+    private void decodeSurvey(
+            List<ByteString> encodedPlanes,
+            UnaryOperator<RoaringBitmap> filterDevices,
+            int stratumCount,
+            long timeMillis) {
         List<RoaringBitmap> planes = Bitmaps.decodeBitmaps(encodedPlanes);
-        RoaringBitmap surveyed = RoaringBitmap.or(planes.iterator());
+        RoaringBitmap surveyed = filterDevices.apply(RoaringBitmap.or(planes.iterator()));
         candidates.or(surveyed);
         for (int code = 1; code <= stratumCount; code++) {
             RoaringBitmap stratum = surveyed.clone();

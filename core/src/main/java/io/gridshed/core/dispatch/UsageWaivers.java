@@ -1,6 +1,6 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventUsage;
 import io.gridshed.core.region.RegionEvent;
@@ -20,8 +20,8 @@ public final class UsageWaivers {
      *
      * @param regionTimeMillis is read after the confirmations, so that none is newer than the entry states
      */
-    public static List<UsageWaiverEntry> planWaivers(
-            RegionState state, DeviceObservations observations, LongSupplier regionTimeMillis) {
+    public static List<UsageWaiverEntry> planWaivers(RegionObservations observations, LongSupplier regionTimeMillis) {
+        RegionState state = observations.state();
         long appliedIndex = state.getAppliedIndex();
         var waivers = new ArrayList<UsageWaiverEntry>();
         for (RegionEvent event : state.getEvents()) {
@@ -29,10 +29,8 @@ public final class UsageWaivers {
             if (usage.waivableDevices().isEmpty() || !usage.isBeforeBegin(regionTimeMillis.getAsLong())) {
                 continue;
             }
-            RoaringBitmap confirmed = Bitmaps.filterBitmap(
-                    RoaringBitmap.andNot(usage.waivableDevices(), event.assignedDevices()),
-                    deviceIndex -> observations.getConfirmedIndex(deviceIndex)
-                            >= state.getShadows().getCommandIndex(deviceIndex));
+            RoaringBitmap confirmed = observations.filterConfirmedDevices(
+                    RoaringBitmap.andNot(usage.waivableDevices(), event.assignedDevices()));
             if (!confirmed.isEmpty()) {
                 waivers.add(UsageWaiverEntry.newBuilder()
                         .setEventId(event.getEventId())

@@ -3,6 +3,7 @@ package io.gridshed.core.observation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
@@ -11,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What a node knows about the devices that it serves or is a replica of, by {@code deviceIndex}, in 36 bytes for each.
- * Any other device appears as never heard, so a question about the region needs a query of all nodes.
+ * Any other device appears as never heard, so a question about the region needs {@link RegionObservations}.
  *
  * <p>This is soft state: it is not replicated through the log, and is empty after a restart. Each gateway records its own
  * devices and the digests that other nodes send it. Times are epoch
@@ -49,7 +50,7 @@ public final class DeviceObservations {
     private final IntPredicate isExpected;
     private final DenseSlots slots;
 
-    private volatile BitSet disqualifiedDevices = new BitSet();
+    private volatile Optional<BitSet> disqualifiedDevices = Optional.empty();
 
     /** Creates the observations of a node that serves every device. */
     public DeviceObservations() {
@@ -101,12 +102,17 @@ public final class DeviceObservations {
 
     /** Returns whether the device's recent readings show a faulty meter. */
     public boolean isDisqualified(int deviceIndex) {
-        return disqualifiedDevices.get(deviceIndex);
+        return disqualifiedDevices.filter(devices -> devices.get(deviceIndex)).isPresent();
+    }
+
+    /** Returns the region's devices with a faulty meter, which must not be modified, or nothing before the first survey. */
+    public Optional<BitSet> findDisqualifiedDevices() {
+        return disqualifiedDevices;
     }
 
     /** Replaces the devices with a faulty meter. The caller must not modify {@code deviceIndexes} afterwards. */
     public void setDisqualifiedDevices(BitSet deviceIndexes) {
-        disqualifiedDevices = deviceIndexes;
+        disqualifiedDevices = Optional.of(deviceIndexes);
     }
 
     /** Returns when any node last received an authenticated message from the device, or {@link #NONE}. */

@@ -61,6 +61,10 @@ class DeviceReportsTest {
         var observations = new DeviceObservations();
         observations.recordMeasurement(0, PowerMeasurement.packMeasurement(REPORT_MILLIS, powerWatts, true), 0);
         return new DeviceReports(
-                new DeviceTableView(() -> table), observations, REPORT_MILLIS + ageSeconds * 1000L, TIMEOUT_MILLIS);
+                new DeviceTableView(() -> table),
+                observations,
+                _ -> true,
+                REPORT_MILLIS + ageSeconds * 1000L,
+                TIMEOUT_MILLIS);
     }
 }

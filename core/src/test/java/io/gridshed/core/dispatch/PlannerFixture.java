@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -29,7 +30,7 @@ final class PlannerFixture {
 
     final RegionStateMachine state = new RegionStateMachine();
     final DeviceObservations observations = new DeviceObservations();
-    RoundPlanner planner = new RoundPlanner(state, observations, DispatchSettings.DEFAULT);
+    RoundPlanner planner = new RoundPlanner(readObservations(), DispatchSettings.DEFAULT);
     long nowMillis = 1_800_000_000_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -118,7 +119,7 @@ final class PlannerFixture {
     }
 
     void commitPresence() {
-        new PresencePlanner(state, new ObservedPresence(state, observations, DispatchSettings.DEFAULT))
+        new PresencePlanner(state, new ObservedPresence(readObservations(), DispatchSettings.DEFAULT))
                 .commitAllChanges(nowMillis, this::applyPresence);
     }
 
@@ -135,8 +136,12 @@ final class PlannerFixture {
         applyEntry(createEntry().setRound(round));
     }
 
+    RegionObservations readObservations() {
+        return PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT);
+    }
+
     void commitWaivers() {
-        UsageWaivers.planWaivers(state, observations, () -> nowMillis)
+        UsageWaivers.planWaivers(readObservations(), () -> nowMillis)
                 .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
     }
 

@@ -221,7 +221,7 @@ class SelectionTest {
         RoundEntry.Builder round = region.planRound("E1").toBuilder();
         round.getDesignBuilder().clearHoldout();
         region.applyRound(round.build());
-        region.planner = new RoundPlanner(region.state, region.observations, DispatchSettings.DEFAULT);
+        region.planner = new RoundPlanner(region.readObservations(), DispatchSettings.DEFAULT);
         region.advanceRound(1000);
 
         assertThat(region.dispatchEvent(region.getEvent("E1").getSpec().toBuilder()

@@ -5,6 +5,8 @@ import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.proto.ControlResult;
@@ -134,7 +136,9 @@ class UsageWaiverTest {
     }
 
     private List<UsageWaiverEntry> planWaivers() {
-        return UsageWaivers.planWaivers(region.state, observations, () -> region.nowMillis);
+        return UsageWaivers.planWaivers(
+                PartitionReader.readWholeRegion(region.state, observations, DispatchSettings.DEFAULT),
+                () -> region.nowMillis);
     }
 
     private void applyWaiver(UsageWaiverEntry waiver) {

@@ -3,10 +3,10 @@ package io.gridshed.gateway.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.ShadowTable;
+import io.gridshed.gateway.digest.DigestExchange;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -23,9 +23,9 @@ public final class GatewayCore {
     private final GatewaySettings settings;
     private final DeviceRegistry registry;
     private final GatewayCounters counters = new GatewayCounters();
-    private final PeerLiveness peerLiveness = new PeerLiveness();
     private final List<Consumer<WakeReason>> wakeListeners = new CopyOnWriteArrayList<>();
     private final ControlReplica control;
+
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final BacklogCreditAllocator credits;
@@ -45,7 +45,9 @@ public final class GatewayCore {
                 () -> wakeShards(WakeReason.BARRIER_COMPLETED));
         credits = new BacklogCreditAllocator(dependencies.readingSink(), settings.initialExchangesPerS());
         shards = WorkerGroup.createGroup(
-                new ShardLayout(settings.computeShardCount(processorCount), dependencies.observations()::isExpected),
+                new ShardLayout(
+                        settings.computeShardCount(processorCount),
+                        dependencies.digests().getObservations()::isExpected),
                 slots -> createShard(dependencies, slots));
         backlogWorkers = WorkerGroup.createGroup(
                 new ShardLayout(settings.backlogThreadCount(), _ -> false),
@@ -66,6 +68,7 @@ public final class GatewayCore {
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 shards.forEach(shard -> shard.reportShadowChange(deviceIndexes));
                 core.wakeShards(WakeReason.COMMANDS_CHANGED);
+                dependencies.digests().reportCommandChange();
             }
         });
         return core;
@@ -108,23 +111,18 @@ public final class GatewayCore {
         return barriers;
     }
 
-    /** Notes that a digest of another node has arrived. */
-    public void recordPeerDigest(String nodeId) {
-        peerLiveness.recordDigest(nodeId, clock.getMonotonicMillis());
-    }
-
     private GatewayShard createShard(GatewayDependencies dependencies, DeviceSlots slots) {
         ShadowTable shadows = dependencies.control().getState().getShadows();
-        DeviceObservations observations = dependencies.observations();
+        DigestExchange digests = dependencies.digests();
         var sessions = new SessionStates(registry);
         var pushes = new PushScheduler(
                 settings,
                 clock,
                 barriers,
                 counters,
-                _ -> peerLiveness.areAllPeersAlive(clock.getMonotonicMillis()) ? 0 : settings.standbyPushDelayMs() / 2,
+                digests::getOtherNodeSilenceMillis,
                 shadows,
-                observations,
+                digests.getObservations(),
                 slots,
                 sessions);
         var budget = new DatagramBudget(
@@ -137,8 +135,7 @@ public final class GatewayCore {
                 pushes,
                 new SyncResponder(
                         clock, barriers, counters, registry, shadows, nodeLists, grants, slots, sessions, pushes),
-                new ObservationRecorder(
-                        clock, counters, shadows, observations, dependencies.digestOutput(), slots, pushes),
+                new ObservationRecorder(clock, counters, shadows, digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, ReadingSink.Priority.CURRENT));
         return new GatewayShard(settings, clock, barriers, counters, slots, sessions, budget, handlers);

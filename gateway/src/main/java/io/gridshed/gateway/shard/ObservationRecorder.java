@@ -3,43 +3,39 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ShadowTable;
-import io.gridshed.gateway.digest.DigestWriter;
-import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
 final class ObservationRecorder {
-    /** A standby must learn of a confirmation well within its delay, but each digest costs an RPC per peer. */
-    private static final int URGENT_INTERVAL_MILLIS = 100;
-
-    private static final int IDLE_INTERVAL_MILLIS = 1000;
+    /** Bounds how often the shard takes the lock of the {@link DigestExchange}. */
+    private static final int PUBLISH_INTERVAL_MILLIS = 20;
 
     private final GatewayClock clock;
     private final GatewayCounters counters;
-    private final Consumer<Digest> digestOutput;
+    private final DigestExchange digests;
     private final DeviceSlots slots;
     private final PushScheduler pushes;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
-    private DigestWriter digest = new DigestWriter();
+    private final IntArrayList heardDevices = new IntArrayList();
     private boolean isUrgent;
-    private long previousMillis;
+    private long nextPublishMillis;
 
     ObservationRecorder(
             GatewayClock clock,
             GatewayCounters counters,
             ShadowTable shadows,
-            DeviceObservations observations,
-            Consumer<Digest> digestOutput,
+            DigestExchange digests,
             DeviceSlots slots,
             PushScheduler pushes) {
         this.clock = clock;
         this.counters = counters;
         this.shadows = shadows;
-        this.observations = observations;
-        this.digestOutput = digestOutput;
+        this.digests = digests;
+        observations = digests.getObservations();
         this.slots = slots;
         this.pushes = pushes;
     }
@@ -57,17 +53,14 @@ final class ObservationRecorder {
                         appliedIndex);
             }
         }
-        digest.addDevice(observations, deviceIndex);
+        heardDevices.add(deviceIndex);
     }
 
-    /** Publishes at multiples of the interval, so that the digests of all shards share one RPC. */
     void publishDigestIfDue(long nowMillis) {
-        int intervalMillis = isUrgent ? URGENT_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
-        boolean isDue = nowMillis / intervalMillis != previousMillis / intervalMillis || digest.isFull();
-        previousMillis = nowMillis;
-        if (isDue && !digest.isEmpty()) {
-            digestOutput.accept(digest.buildDigest());
-            digest = new DigestWriter();
+        if (nowMillis >= nextPublishMillis && !heardDevices.isEmpty()) {
+            digests.addHeardDevices(heardDevices, isUrgent);
+            heardDevices.clear();
+            nextPublishMillis = nowMillis + PUBLISH_INTERVAL_MILLIS;
             isUrgent = false;
         }
     }

@@ -4,7 +4,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -62,7 +62,7 @@ public final class ControlLog implements ControlPlane {
             ReplicatedLog log,
             RegionStateMachine state,
             RegionClock clock,
-            DeviceObservations observations,
+            RegionObservations observations,
             TimeSource timeSource) {
         this.log = log;
         this.state = state;
@@ -222,6 +222,11 @@ public final class ControlLog implements ControlPlane {
     private boolean isUncommitted(int deviceIndex, int counter) {
         return Integer.compareUnsigned(counter, state.getRegistry().getOptOutCounter(deviceIndex)) > 0
                 && state.getRegistry().isOwned(deviceIndex);
+    }
+
+    /** Fetches the confirmations that acknowledgements await. Unlike the other methods, it blocks. */
+    void fetchConfirmations() {
+        effects.fetchConfirmations();
     }
 
     private CompletableFuture<ControlResult> awaitEffect(

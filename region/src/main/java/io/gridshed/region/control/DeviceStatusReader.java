@@ -2,8 +2,9 @@ package io.gridshed.region.control;
 
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.DeviceObservation;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionEvent;
@@ -25,9 +26,9 @@ final class DeviceStatusReader {
             ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
     private final RegionStateMachine state;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
 
-    DeviceStatusReader(RegionStateMachine state, DeviceObservations observations) {
+    DeviceStatusReader(RegionStateMachine state, RegionObservations observations) {
         this.state = state;
         this.observations = observations;
     }
@@ -38,6 +39,7 @@ final class DeviceStatusReader {
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
             return Optional.empty();
         }
+        DeviceObservation observation = observations.getObservation(deviceIndex, nowMillis);
         DesiredState desired = state.getShadows().getDesiredState(deviceIndex);
         RegionDeviceStatus.Builder status = RegionDeviceStatus.newBuilder()
                 .setDevice(registry.getDeviceRecord(deviceIndex))
@@ -48,16 +50,16 @@ final class DeviceStatusReader {
                 .setIsCurtailment(desired.isCurtailment())
                 .setEventId(desired.eventId())
                 .setExpiresAtMillis(desired.expiresAtMillis())
-                .setIsConfirmed(isConfirmed(deviceIndex))
-                .setLastHeardMillis(observations.getLastHeardMillis(deviceIndex))
+                .setIsConfirmed(isConfirmed(deviceIndex, observation))
+                .setLastHeardMillis(observation.getHeardMillis())
                 .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
                 .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
                 .addAllCommands(findCommands(deviceIndex))
                 .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
-        findCurtailment(deviceIndex, desired, status.getCommandsList(), nowMillis)
+        findCurtailment(deviceIndex, observation, desired, status.getCommandsList(), nowMillis)
                 .ifPresent(status::setCurtailment);
-        long measurement = observations.getMeasurement(deviceIndex);
+        long measurement = observation.getMeasurement();
         if (measurement != PowerMeasurement.UNKNOWN) {
             status.setPowerWatts(PowerMeasurement.getPowerWatts(measurement));
         }
@@ -90,12 +92,12 @@ final class DeviceStatusReader {
         return commands;
     }
 
-    boolean isConfirmed(int deviceIndex) {
-        return observations.getConfirmedIndex(deviceIndex) >= state.getShadows().getCommandIndex(deviceIndex);
+    private boolean isConfirmed(int deviceIndex, DeviceObservation observation) {
+        return observation.getConfirmedIndex() >= state.getShadows().getCommandIndex(deviceIndex);
     }
 
-    boolean isCurtailed(int deviceIndex) {
-        long measurement = observations.getMeasurement(deviceIndex);
+    private static boolean isCurtailed(DeviceObservation observation) {
+        long measurement = observation.getMeasurement();
         return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
     }
 
@@ -104,7 +106,11 @@ final class DeviceStatusReader {
      * takes effect later, an unconfirmed release may not have arrived, and a curtailment stays desired after its expiry.
      */
     private Optional<DeviceCurtailment> findCurtailment(
-            int deviceIndex, DesiredState desired, List<DeviceCommand> commands, long nowMillis) {
+            int deviceIndex,
+            DeviceObservation observation,
+            DesiredState desired,
+            List<DeviceCommand> commands,
+            long nowMillis) {
         if (commands.isEmpty() || state.isOptedOutLocally(deviceIndex)) {
             return Optional.empty();
         }
@@ -123,11 +129,11 @@ final class DeviceStatusReader {
                                     : desired.expiresAtMillis());
         } else if (desired.action() instanceof Action.Release release
                 && release.releaseAtMillis() > nowMillis
-                && !hasReportedRelease(deviceIndex)) {
+                && !hasReportedRelease(deviceIndex, observation)) {
             curtailment
                     .setPhase(DeviceCurtailment.Phase.PHASE_CANCEL_RAMP)
                     .setEndMillis(Math.min(release.releaseAtMillis(), event.getCancelMillis() + MAX_LEASE_MILLIS));
-        } else if (!isConfirmed(deviceIndex) && wasLastKnownCurtailed(deviceIndex, commands, nowMillis)) {
+        } else if (!isConfirmed(deviceIndex, observation) && wasLastKnownCurtailed(observation, commands, nowMillis)) {
             long releaseMillis = lastCommand.getIsCurtailment() ? event.getCancelMillis() : lastCommand.getTimeMillis();
             // The device may have missed an amend that shortened the event.
             long scheduledEndMillis = event.revisions().stream()
@@ -142,20 +148,28 @@ final class DeviceStatusReader {
         return curtailment.getEndMillis() > nowMillis ? Optional.of(curtailment.build()) : Optional.empty();
     }
 
-    /** A device reports no curtailment if it has no meter, or went offline before a scheduled start. */
-    private boolean wasLastKnownCurtailed(int deviceIndex, List<DeviceCommand> commands, long nowMillis) {
-        return isCurtailed(deviceIndex)
+    /**
+     * A device reports no curtailment if it has no meter, or went offline before a scheduled start. An uncovered device may
+     * hold any curtailment that has begun.
+     */
+    private static boolean wasLastKnownCurtailed(
+            DeviceObservation observation, List<DeviceCommand> commands, long nowMillis) {
+        if (!observation.getIsCovered()) {
+            return commands.stream()
+                    .anyMatch(command -> command.getIsCurtailment() && command.getNotBeforeMillis() <= nowMillis);
+        }
+        return isCurtailed(observation)
                 || commands.reversed().stream()
-                        .filter(command -> command.getIndex() <= observations.getConfirmedIndex(deviceIndex))
+                        .filter(command -> command.getIndex() <= observation.getConfirmedIndex())
                         .findFirst()
                         .filter(command -> command.getIsCurtailment() && command.getNotBeforeMillis() <= nowMillis)
                         .isPresent();
     }
 
-    private boolean hasReportedRelease(int deviceIndex) {
-        return observations.getMeasurement(deviceIndex) != PowerMeasurement.UNKNOWN
-                && isConfirmed(deviceIndex)
-                && !isCurtailed(deviceIndex);
+    private boolean hasReportedRelease(int deviceIndex, DeviceObservation observation) {
+        return observation.getMeasurement() != PowerMeasurement.UNKNOWN
+                && isConfirmed(deviceIndex, observation)
+                && !isCurtailed(observation);
     }
 
     private static DeviceCurtailment.Phase getPhase(DesiredState desired, RegionEvent event, long nowMillis) {

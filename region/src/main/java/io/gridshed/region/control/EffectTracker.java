@@ -1,6 +1,6 @@
 package io.gridshed.region.control;
 
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -21,7 +24,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>Every wait counts from a moment at which this node had applied the entry, which is after its commit. The time in
  * the entry would be unsafe, since a commit can be delayed without bound. Any thread may start a wait; one thread calls
- * {@link #completeDueWaits}.
+ * {@link #completeDueWaits}, and another {@link #fetchConfirmations}.
  */
 final class EffectTracker {
     /** Covers differences of clock rate, and the gap between a gateway's last check and its socket write. */
@@ -36,21 +39,22 @@ final class EffectTracker {
 
     private static final int MAX_WAIT_COUNT = 4096;
 
-    private record Wait(long startNanos, RoaringBitmap devices, CompletableFuture<Void> future) {}
+    /** @param devices those that may still accept an older command; the bitmap is replaced, never modified */
+    private record Wait(long startNanos, AtomicReference<RoaringBitmap> devices, CompletableFuture<Void> future) {}
 
     private record AppliedIndex(long index, long observedNanos) {}
 
     private final RegionStateMachine state;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
     private final TimeSource timeSource;
     private final BlockingQueue<Wait> newWaits = new ArrayBlockingQueue<>(MAX_WAIT_COUNT);
-    private final List<Wait> activeWaits = new ArrayList<>();
+    private final List<Wait> activeWaits = new CopyOnWriteArrayList<>();
     private final Deque<AppliedIndex> recentIndexes = new ArrayDeque<>();
 
     /** Entries up to this index were applied at least {@link #TRANSIT_TIMEOUT} ago. */
     private long settledIndex;
 
-    EffectTracker(RegionStateMachine state, DeviceObservations observations, TimeSource timeSource) {
+    EffectTracker(RegionStateMachine state, RegionObservations observations, TimeSource timeSource) {
         this.state = state;
         this.observations = observations;
         this.timeSource = timeSource;
@@ -61,7 +65,8 @@ final class EffectTracker {
      * present one. Call it after the entry is applied on this node.
      */
     CompletableFuture<Void> awaitEffect(RoaringBitmap devices) {
-        var wait = new Wait(timeSource.getMonotonicNanos(), devices.clone(), new CompletableFuture<>());
+        var wait = new Wait(
+                timeSource.getMonotonicNanos(), new AtomicReference<>(devices.clone()), new CompletableFuture<>());
         if (!newWaits.offer(wait)) {
             wait.future()
                     .completeExceptionally(new OutcomeUnknownException(
@@ -80,8 +85,25 @@ final class EffectTracker {
                 && nowNanos - recentIndexes.getFirst().observedNanos() >= TRANSIT_TIMEOUT.toNanos()) {
             settledIndex = recentIndexes.removeFirst().index();
         }
-        newWaits.drainTo(activeWaits, MAX_WAIT_COUNT - activeWaits.size());
+        List<Wait> addedWaits = new ArrayList<>();
+        newWaits.drainTo(addedWaits, MAX_WAIT_COUNT - activeWaits.size());
+        activeWaits.addAll(addedWaits);
         activeWaits.removeIf(wait -> completeIfDue(wait, nowNanos));
+    }
+
+    /**
+     * Asks the nodes that observe the awaited devices for their confirmations. It blocks until they answer. A device
+     * without an answer is awaited for the whole {@link #TRANSIT_TIMEOUT}.
+     */
+    void fetchConfirmations() {
+        // A wait that starts during the query may concern a newer command than the answer does.
+        List<Wait> waits =
+                Stream.concat(newWaits.stream(), activeWaits.stream()).toList();
+        RoaringBitmap awaited = RoaringBitmap.or(
+                waits.stream().map(wait -> wait.devices().get()).iterator());
+        RoaringBitmap confirmed =
+                observations.filterConfirmedDevices(Bitmaps.filterBitmap(awaited, this::hasRecentCommand));
+        waits.forEach(wait -> wait.devices().updateAndGet(devices -> RoaringBitmap.andNot(devices, confirmed)));
     }
 
     private boolean completeIfDue(Wait wait, long nowNanos) {
@@ -89,18 +111,16 @@ final class EffectTracker {
         if (elapsedNanos < SEND_TIMEOUT.toNanos()) {
             return false;
         }
-        wait.devices().and(Bitmaps.filterBitmap(wait.devices(), this::canAcceptOlderCommand));
-        if (!wait.devices().isEmpty() && elapsedNanos < TRANSIT_TIMEOUT.toNanos()) {
+        RoaringBitmap awaited =
+                wait.devices().updateAndGet(devices -> Bitmaps.filterBitmap(devices, this::hasRecentCommand));
+        if (!awaited.isEmpty() && elapsedNanos < TRANSIT_TIMEOUT.toNanos()) {
             return false;
         }
         wait.future().complete(null);
         return true;
     }
 
-    private boolean canAcceptOlderCommand(int deviceIndex) {
-        long commandIndex = state.getShadows().getCommandIndex(deviceIndex);
-        return commandIndex > settledIndex
-                && observations.getConfirmedIndex(deviceIndex) < commandIndex
-                && !state.isNeverCommanded(deviceIndex);
+    private boolean hasRecentCommand(int deviceIndex) {
+        return state.getShadows().getCommandIndex(deviceIndex) > settledIndex && !state.isNeverCommanded(deviceIndex);
     }
 }

@@ -1,6 +1,6 @@
 package io.gridshed.region.control;
 
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
@@ -42,7 +42,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final RandomGenerator random;
 
     private RegionControl(
-            NodeContext context, ReplicatedLog log, RegionStateMachine state, DeviceObservations observations) {
+            NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
         this.log = log;
         this.state = state;
         int voterCount = context.config().getVoters(context.node().site()).size();
@@ -61,8 +61,9 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      * Opens the control log, and returns without waiting for other nodes. The clock becomes valid only after the node
      * serves {@link #createServices}.
      */
-    public static RegionControl startControl(NodeContext context, DeviceObservations observations) throws IOException {
-        var state = new RegionStateMachine();
+    public static RegionControl startControl(
+            NodeContext context, RegionStateMachine state, RegionObservations observations) throws IOException {
+
         ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
         var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
@@ -187,5 +188,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private void startTasks() {
         tasks.repeatTask("control-clock", synchronizer::getSampleInterval, synchronizer::synchronizeClock);
         tasks.repeatTask("control-maintenance", MAINTENANCE_INTERVAL, control::runMaintenance);
+        tasks.repeatTask("control-confirmations", MAINTENANCE_INTERVAL, control::fetchConfirmations);
     }
 }

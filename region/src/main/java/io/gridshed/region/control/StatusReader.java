@@ -1,8 +1,7 @@
 package io.gridshed.region.control;
 
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -14,7 +13,6 @@ import io.gridshed.server.region.proto.RoundStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,10 +44,10 @@ public final class StatusReader {
     private final String nodeId;
     private final ControlLog control;
     private final RegionStateMachine state;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
     private final DeviceStatusReader devices;
 
-    public StatusReader(String nodeId, ControlLog control, DeviceObservations observations) {
+    public StatusReader(String nodeId, ControlLog control, RegionObservations observations) {
         this.nodeId = nodeId;
         this.control = control;
         this.state = control.getState();
@@ -85,14 +83,7 @@ public final class StatusReader {
 
     RegionEventStatus getEventStatus(RegionEvent event, int afterRoundNumber) {
         RoaringBitmap assigned = event.assignedDevices();
-        RoaringBitmap unconfirmedReleases = findUnconfirmedReleases(event);
-        int confirmedCount = 0;
-        int curtailedCount = countDevices(unconfirmedReleases, devices::isCurtailed);
-        // One pass, because both counts read the same cache line of each device.
-        for (int deviceIndex : assigned.toArray()) {
-            confirmedCount += devices.isConfirmed(deviceIndex) ? 1 : 0;
-            curtailedCount += devices.isCurtailed(deviceIndex) ? 1 : 0;
-        }
+        EventCounts counts = observations.countEventDevices(event, control.getRegionTimeMillis());
         RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
                 .setSpec(event.getSpec())
                 .setPhase(event.getPhase())
@@ -101,11 +92,11 @@ public final class StatusReader {
                 .setSelectedCount(event.selectedDevices().getCardinality())
                 .setAssignedCount(assigned.getCardinality())
                 .setAssignedHomeCount(state.getRegistry().countHomes(assigned))
-                .setConfirmedCount(confirmedCount)
-                .setCurtailedCount(curtailedCount)
+                .setConfirmedCount(counts.getConfirmedCount())
+                .setCurtailedCount(counts.getCurtailedCount())
                 .setOptedOutCount(state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
                         .getCardinality())
-                .setUnconfirmedReleaseCount(unconfirmedReleases.getCardinality())
+                .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount())
                 .setRegionTimeMillis(control.getRegionTimeMillis());
         if (!event.rounds().isEmpty()) {
             status.setLastRound(describeRound(event.rounds().getLast()));
@@ -120,19 +111,6 @@ public final class StatusReader {
         return devices.findDeviceStatus(deviceId, control.getRegionTimeMillis());
     }
 
-    private RoaringBitmap findUnconfirmedReleases(RegionEvent event) {
-        var unconfirmed = new RoaringBitmap();
-        for (AssignmentChange change : event.changes()) {
-            change.releasedDevices().forEach((int deviceIndex) -> {
-                if (observations.getConfirmedIndex(deviceIndex) < change.logIndex()) {
-                    unconfirmed.add(deviceIndex);
-                }
-            });
-        }
-        unconfirmed.andNot(event.assignedDevices());
-        return unconfirmed;
-    }
-
     private DeviceCounts getDeviceCounts(long changeCount, long nowMillis) {
         DeviceCounts counts = deviceCounts;
         if (counts != null && (counts.isCurrent(changeCount, nowMillis) || !isCounting.compareAndSet(false, true))) {
@@ -145,17 +123,13 @@ public final class StatusReader {
                     changeCount,
                     nowMillis,
                     owned.getCardinality(),
-                    countDevices(owned, device -> observations.getLastHeardMillis(device) >= onlineSinceMillis),
+                    observations.countHeardDevices(onlineSinceMillis),
                     state.findOptedOutDevices("", owned).getCardinality());
             deviceCounts = counts;
             return counts;
         } finally {
             isCounting.set(false);
         }
-    }
-
-    private static int countDevices(RoaringBitmap devices, IntPredicate filter) {
-        return Bitmaps.filterBitmap(devices, filter).getCardinality();
     }
 
     private static RoundStatus describeRound(EventRound round) {

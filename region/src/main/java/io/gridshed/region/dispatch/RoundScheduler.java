@@ -8,7 +8,7 @@ import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.proto.EventSpec;
@@ -47,7 +47,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
 
     private final ControlPlane control;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
     private final DispatchSettings settings;
     private final RoundPlanner planner;
     private final Timer planningTimer;
@@ -66,7 +66,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private RoundScheduler(
             NodeRuntime runtime,
             ControlPlane control,
-            DeviceObservations observations,
+            RegionObservations observations,
             DispatchSettings settings,
             MeterRegistry metrics) {
         this.runtime = runtime;
@@ -75,19 +75,22 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         this.control = control;
         this.observations = observations;
         this.settings = settings;
-        planner = new RoundPlanner(control.getState(), observations, settings);
+        planner = new RoundPlanner(observations, settings);
         planningTimer = Timer.builder("gridshed.dispatch.planning")
                 .description("Time to plan one round")
                 .register(metrics);
         log = new DispatchLog(control, runtime.getWaiter(), metrics);
-        presence = new PresenceCommitter(
-                control, new ObservedPresence(control.getState(), observations, settings), log, runtime.getWaiter());
+        presence =
+                new PresenceCommitter(control, new ObservedPresence(observations, settings), log, runtime.getWaiter());
+    }
+
+    public static DispatchSettings readSettings(NodeContext context) {
+        return context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
     }
 
     public static RoundScheduler startScheduler(
-            NodeContext context, ControlPlane control, DeviceObservations observations) {
-        DispatchSettings settings =
-                context.config().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT);
+            NodeContext context, ControlPlane control, RegionObservations observations) {
+        DispatchSettings settings = readSettings(context);
         new DispatchMetrics(control, context.node().site()).bindTo(context.metrics());
         return startScheduler(context.runtime(), control, observations, settings, context.metrics());
     }
@@ -95,7 +98,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     static RoundScheduler startScheduler(
             NodeRuntime runtime,
             ControlPlane control,
-            DeviceObservations observations,
+            RegionObservations observations,
             DispatchSettings settings,
             MeterRegistry metrics) {
         var scheduler = new RoundScheduler(runtime, control, observations, settings, metrics);
@@ -187,8 +190,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         if (!canDispatch()) {
             return;
         }
-        for (UsageWaiverEntry waiver :
-                UsageWaivers.planWaivers(control.getState(), observations, control::getRegionTimeMillis)) {
+        for (UsageWaiverEntry waiver : UsageWaivers.planWaivers(observations, control::getRegionTimeMillis)) {
             log.commitWaiver(waiver);
         }
     }

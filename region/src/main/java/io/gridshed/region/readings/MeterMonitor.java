@@ -1,14 +1,12 @@
 package io.gridshed.region.readings;
 
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.MeterDiagnosis;
 import io.gridshed.core.readings.MeterSurvey;
 import io.gridshed.core.readings.MeterSurveyor;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.time.TimeSource;
-import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.readings.proto.FaultyMeterList;
 import io.gridshed.server.readings.proto.FaultyMeterRequest;
@@ -19,6 +17,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +43,7 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
 
     private final ControlPlane control;
     private final ReadingSource readings;
-    private final DeviceObservations observations;
+    private final RegionObservations observations;
     private final TimeSource timeSource;
 
     private volatile @Nullable MeterSurvey survey;
@@ -53,10 +52,11 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
     private long surveyedIndex;
     private long polledIndex;
 
-    MeterMonitor(ControlPlane control, ReadingSource readings, DeviceObservations observations, TimeSource timeSource) {
+    MeterMonitor(ControlPlane control, ReadingSource readings, RegionObservations observations, TimeSource timeSource) {
         this.control = control;
         this.readings = readings;
         this.observations = observations;
+
         this.timeSource = timeSource;
     }
 
@@ -78,7 +78,7 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
             // A virtual thread is not preempted, and a large survey takes seconds.
             MeterSurvey result = MeterSurveyor.surveyMeters(
                     control.getState().getRegistry(), readings, readingsIndex, nowMillis, Thread::yield);
-            observations.setDisqualifiedDevices(result.copyDisqualifiedDevices());
+            observations.local().setDisqualifiedDevices(result.copyDisqualifiedDevices());
             surveyedIndex = readingsIndex;
             surveyEndNanos = timeSource.getMonotonicNanos();
             surveyDurationNanos = surveyEndNanos - startNanos;
@@ -118,28 +118,23 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
                     .asRuntimeException();
         }
         DeviceRegistry registry = control.getState().getRegistry();
+        RoaringBitmap implausible =
+                observations.findImplausiblePower(request.getFirstDeviceIndex(), request.getLimit());
         var list = FaultyMeterList.newBuilder();
         for (int deviceIndex = request.getFirstDeviceIndex();
                 deviceIndex < registry.getDeviceCount() && list.getMetersCount() < request.getLimit();
                 deviceIndex++) {
             Optional<MeterDiagnosis> diagnosis = current.findDiagnosis(deviceIndex);
-            if ((diagnosis.isPresent() || hasImpossiblePower(registry, deviceIndex)) && registry.isOwned(deviceIndex)) {
+            if ((diagnosis.isPresent() || implausible.contains(deviceIndex)) && registry.isOwned(deviceIndex)) {
                 list.addMetersBuilder()
                         .setDeviceIndex(deviceIndex)
                         .setDeviceId(registry.getDeviceId(deviceIndex))
                         .setDiagnosis(diagnosis
                                 .orElse(MeterDiagnosis.POWER_OUT_OF_RANGE)
                                 .ordinal())
-                        .setIsDisqualified(observations.isDisqualified(deviceIndex));
+                        .setIsDisqualified(observations.local().isDisqualified(deviceIndex));
             }
         }
         return list.build();
-    }
-
-    private boolean hasImpossiblePower(DeviceRegistry registry, int deviceIndex) {
-        long measurement = observations.getMeasurement(deviceIndex);
-        return measurement != PowerMeasurement.UNKNOWN
-                && registry.getMeteringKind(deviceIndex) != MeteringKind.NONE
-                && !registry.getMeterRange(deviceIndex).isPlausible(PowerMeasurement.getPowerWatts(measurement));
     }
 }

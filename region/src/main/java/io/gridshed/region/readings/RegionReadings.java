@@ -1,7 +1,7 @@
 package io.gridshed.region.readings;
 
 import io.gridshed.client.config.RegionConfig;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
@@ -40,7 +40,7 @@ public final class RegionReadings implements AutoCloseable {
     private RegionReadings(
             NodeContext context,
             ControlPlane control,
-            DeviceObservations observations,
+            RegionObservations observations,
             StateMachine results,
             RetentionPins pins,
             ReadingsStorage storage) {
@@ -73,7 +73,7 @@ public final class RegionReadings implements AutoCloseable {
     public static RegionReadings startReadings(
             NodeContext context,
             ControlPlane control,
-            DeviceObservations observations,
+            RegionObservations observations,
             StateMachine results,
             RetentionPins pins,
             ReadingsStorage storage) {

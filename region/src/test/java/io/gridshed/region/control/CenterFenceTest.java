@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.client.operator.CenterFence;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.Rejection;
@@ -20,8 +23,10 @@ class CenterFenceTest {
 
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionClock clock = time.createConfirmedClock(1);
-    private final DeviceObservations observations = new DeviceObservations();
     private final RegionStateMachine state = new RegionStateMachine();
+    private final RegionObservations observations =
+            PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
+
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
     private final LocalOperations operations =

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
@@ -38,7 +41,8 @@ class ControlLogTest {
     private final RegionStateMachine state = new RegionStateMachine();
     private final InMemoryLog log = new InMemoryLog(new ControlStateMachine(state));
     private final RegionClock clock = time.createConfirmedClock(1);
-    private final DeviceObservations observations = new DeviceObservations();
+    private final RegionObservations observations =
+            PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     private final ControlLog control = new ControlLog(log, state, clock, observations, time);
 
     @BeforeEach
@@ -82,12 +86,12 @@ class ControlLogTest {
     void acknowledgesExemptionWhenEveryAssignedDeviceConfirmsRelease() {
         long curtailmentIndex = state.getShadows().getIndex(0);
         var acknowledgement = exemptDevices("d0", "d1", "d2");
-        observations.recordConfirmation(0, state.getShadows().getIndex(0));
-        observations.recordConfirmation(1, curtailmentIndex);
+        observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
+        observations.local().recordConfirmation(1, curtailmentIndex);
 
         advanceTime(Duration.ofSeconds(1));
         assertThat(acknowledgement).isNotDone();
-        observations.recordConfirmation(1, state.getShadows().getIndex(1));
+        observations.local().recordConfirmation(1, state.getShadows().getIndex(1));
         advanceTime(Duration.ZERO);
         assertThat(acknowledgement).isCompleted();
     }
@@ -127,7 +131,7 @@ class ControlLogTest {
 
         advanceTime(Duration.ofSeconds(1));
         assertThat(acknowledgement).isNotDone();
-        observations.recordConfirmation(0, state.getShadows().getIndex(0));
+        observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
         advanceTime(Duration.ZERO);
         assertThat(acknowledgement).isCompletedWithValueMatching(result -> result.getTransferRecordsCount() == 1);
     }
@@ -224,6 +228,7 @@ class ControlLogTest {
     private void advanceTime(Duration duration) {
         time.advanceTime(duration);
         clock.applySamples(List.of(), state.getLoggedTimeMillis());
+        control.fetchConfirmations();
         control.runMaintenance();
     }
 }

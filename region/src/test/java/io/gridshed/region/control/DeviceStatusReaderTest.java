@@ -7,6 +7,8 @@ import com.google.common.collect.Comparators;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.DeviceDetails.Curtailment;
 import io.gridshed.client.operator.DeviceDetails.Phase;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -30,7 +32,9 @@ class DeviceStatusReaderTest {
         }
     };
     private final DeviceObservations observations = new DeviceObservations();
-    private final DeviceStatusReader reader = new DeviceStatusReader(control.getState(), observations);
+    private final DeviceStatusReader reader = new DeviceStatusReader(
+            control.getState(),
+            PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT));
     private final EventSpec spec = ControlMessages.createSpec("peak", START.toEpochMilli()).toBuilder()
             .setRestoreWindowMillis(WINDOW.toMillis())
             .build();

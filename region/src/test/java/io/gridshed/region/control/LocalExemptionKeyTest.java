@@ -10,7 +10,10 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.Test;
 class LocalExemptionKeyTest {
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionClock clock = time.createConfirmedClock(1);
-    private final DeviceObservations observations = new DeviceObservations();
 
     @Test
     void appliesAnExemptionUnderAKeyThatThePreviousCellUsedForARemovedOne() {
@@ -50,7 +52,8 @@ class LocalExemptionKeyTest {
         clock.applySamples(List.of(), 0);
         ControlLog control = createCell("cell");
         control.getState().detachFromCell(control.getState().getAppliedIndex() + 1);
-        var operations = new LocalOperations("north", control, new StatusReader("north-1", control, observations));
+        var operations = new LocalOperations(
+                "north", control, new StatusReader("north-1", control, createObservations(control.getState())));
 
         assertThatThrownBy(() -> exemptDevice(control, "d0")).hasMessageContaining("region rebuild");
         assertThatThrownBy(() -> operations.cancelEvent(LocalAction.newBuilder(), "E1", CancelRequest.IMMEDIATE))
@@ -58,9 +61,14 @@ class LocalExemptionKeyTest {
         assertThat(control.getState().getLastAuditSequence()).isZero();
     }
 
+    private static RegionObservations createObservations(RegionStateMachine state) {
+        return PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
+    }
+
     private ControlLog createCell(String cellId) {
         var state = new RegionStateMachine();
-        var control = new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
+        var control = new ControlLog(
+                new InMemoryLog(new ControlStateMachine(state)), state, clock, createObservations(state), time);
         control.initializeCell(cellId).join();
         control.applyRegistryChange(createEpochChange(cellId)).join();
         control.applyRegistryChange(createEnrollment(2, 2)).join();
@@ -68,7 +76,8 @@ class LocalExemptionKeyTest {
     }
 
     private String exemptDevice(ControlLog control, String deviceId) {
-        var operations = new LocalOperations("north", control, new StatusReader("north-1", control, observations));
+        var operations = new LocalOperations(
+                "north", control, new StatusReader("north-1", control, createObservations(control.getState())));
         CompletableFuture<OperationResponse> response = CompletableFuture.supplyAsync(
                 () -> operations.addExemption(
                         LocalAction.newBuilder().setRequestId("key"),

@@ -6,7 +6,10 @@ import static io.gridshed.region.control.ControlMessages.createSpec;
 import static io.gridshed.region.control.ManualTimeSource.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
@@ -24,7 +27,8 @@ class RebuildDeliveryTest {
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionStateMachine state = new RegionStateMachine();
     private final RegionClock clock = time.createConfirmedClock(1);
-    private final DeviceObservations observations = new DeviceObservations();
+    private final RegionObservations observations =
+            PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
     private final RegionControlRpcService service = new RegionControlRpcService(

@@ -24,8 +24,11 @@ import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.server.cluster.ClusterInitializer;
@@ -73,7 +76,9 @@ class RegionControlTest {
     private record Node(NodeContext context, RegionControl control, RpcServer rpc, HttpServer http) {
         static Node startNode(String nodeId) throws IOException {
             NodeContext context = NodeContext.openContext(directory, nodeId);
-            RegionControl control = RegionControl.startControl(context, OBSERVATIONS);
+            var state = new RegionStateMachine();
+            RegionControl control = RegionControl.startControl(
+                    context, state, PartitionReader.readWholeRegion(state, OBSERVATIONS, DispatchSettings.DEFAULT));
             CapacityQuoter quoter = spec -> CapacityQuote.newBuilder()
                     .setCandidateCount(control.getState()
                             .findEligibleDevices(spec, control.getRegionTimeMillis())

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.ObservedPresence;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -196,7 +197,11 @@ class RoundSchedulerTest {
 
     private void startScheduler() {
         scheduler = RoundScheduler.startScheduler(
-                NodeRuntime.SYSTEM, control, observations, DispatchSettings.DEFAULT, new SimpleMeterRegistry());
+                NodeRuntime.SYSTEM,
+                control,
+                PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
+                DispatchSettings.DEFAULT,
+                new SimpleMeterRegistry());
     }
 
     private void recordReports(int deviceCount) {
@@ -205,7 +210,10 @@ class RoundSchedulerTest {
         }
         new PresencePlanner(
                         control.getState(),
-                        new ObservedPresence(control.getState(), observations, DispatchSettings.DEFAULT))
+                        new ObservedPresence(
+                                PartitionReader.readWholeRegion(
+                                        control.getState(), observations, DispatchSettings.DEFAULT),
+                                DispatchSettings.DEFAULT))
                 .commitAllChanges(
                         control.nowMillis,
                         entry -> control.applyEntry(control.createEntry().setPresence(entry)));

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.proto.CorrectionRecord;
@@ -82,7 +84,11 @@ class StoredHistoryTest {
     @Test
     void surveysMetersOnceHistoryHasStoppedArriving() {
         var observations = new DeviceObservations();
-        var monitor = new MeterMonitor(control, readings, observations, timeSource);
+        var monitor = new MeterMonitor(
+                control,
+                readings,
+                PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
+                timeSource);
         monitor.surveyMetersIfDue(0);
 
         for (int interval = 0; interval < 240; interval += 5) {

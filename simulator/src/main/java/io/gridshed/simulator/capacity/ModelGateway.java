@@ -2,12 +2,12 @@ package io.gridshed.simulator.capacity;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.client.format.Mappers;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
-import io.gridshed.gateway.digest.Digests;
-import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.SimulatedDigestStreams;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
@@ -17,6 +17,7 @@ import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /** A production gateway with one shard. No other class of the model depends on the gateway's version. */
 final class ModelGateway implements ControlReplica {
     private static final String REGION = "north";
+    private static final long DIGEST_POLL_INTERVAL_MICROS = 10_000;
 
     /** It is only stored: a datagram's connection ID selects its home. */
     private static final PeerAddress DEVICE_ADDRESS =
@@ -45,7 +47,8 @@ final class ModelGateway implements ControlReplica {
 
     private final ModelCell cell;
     private final ModelNode node;
-    private final DeviceObservations observations = new DeviceObservations();
+    private final DigestExchange digests;
+    private final SimulatedDigestStreams digestStreams;
     private final ModelReadingSink readings;
     private final GatewayCore core;
 
@@ -57,17 +60,15 @@ final class ModelGateway implements ControlReplica {
         deviceThread = new ModelThread(cell, node, port, coreCount);
         backlogThread = new ModelThread(cell, node, port + 1, Math.min(1, coreCount));
         readings = new ModelReadingSink(cell, node);
+        NodeList nodeList = NodeList.parseNodes(cell.formatNodeList());
+        NodeAddress address = NodeAddress.parseAddress(ModelNode.formatAddress(node.nodeIndex));
+        digests = new DigestExchange(new NodeRanks(nodeList, address, getState().getRegistry()), cell);
+        digestStreams = new SimulatedDigestStreams(digests);
+        cell.events.scheduleTask(0, this::pollDigestStreams);
         core = GatewayCore.createCore(
                 scaleSettings(cell.parameters.scale()),
                 /* processorCount= */ 1,
-                new GatewayDependencies(
-                        this,
-                        observations,
-                        readings,
-                        cell,
-                        REGION,
-                        Map.of(REGION, NodeList.parseNodes(cell.formatNodeList())),
-                        this::publishDigest));
+                new GatewayDependencies(this, digests, readings, cell, REGION, Map.of(REGION, nodeList)));
         var binding = new CoapBinding(
                 core,
                 createDeviceSecret(),
@@ -177,14 +178,15 @@ final class ModelGateway implements ControlReplica {
         return counters.stream().mapToLong(core.getCounters()::getCount).sum();
     }
 
-    private void publishDigest(Digest digest) {
-        for (ModelNode peer : cell.nodes) {
-            if (peer.nodeIndex != node.nodeIndex) {
-                node.sendToPeer(peer, digest.getSerializedSize(), () -> {
-                    Digests.applyDigest(digest, peer.getGateway().observations);
-                    peer.getGateway().core.recordPeerDigest("node" + node.nodeIndex);
-                });
-            }
+    private void pollDigestStreams() {
+        if (!node.isRunning() || !node.getGateway().equals(this)) {
+            return;
         }
+        for (ModelNode peer : cell.nodes) {
+            digestStreams.renewSubscription(
+                    peer.getGateway().digests, (byteCount, delivery) -> peer.sendToPeer(node, byteCount, delivery));
+        }
+        digestStreams.sendDigestsIfDue(cell.getEpochMillis());
+        cell.events.scheduleTask(DIGEST_POLL_INTERVAL_MICROS, this::pollDigestStreams);
     }
 }

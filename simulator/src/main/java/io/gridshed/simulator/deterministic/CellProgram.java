@@ -4,12 +4,11 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.gateway.digest.Digests;
-import io.gridshed.gateway.proto.Digest;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.region.RegionAdapters;
 import io.gridshed.region.RegionNode;
@@ -40,6 +39,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     private final List<Route> routes;
     private @Nullable GatewayDependencies dependencies;
     private @Nullable GatewayDriver gateway;
+    private @Nullable RegionObservations observations;
 
     CellProgram(
             SimulationContext context,
@@ -59,6 +59,14 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
 
     ControlPlane getControl() {
         return (ControlPlane) requireNonNull(dependencies).control();
+    }
+
+    DigestExchange getDigests() {
+        return requireNonNull(dependencies).digests();
+    }
+
+    RegionObservations getObservations() {
+        return requireNonNull(observations);
     }
 
     RegionStateMachine getState() {
@@ -93,7 +101,8 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     /** Each round is appended after a delay, in which it can become stale. */
     @Override
     public CapacityQuoter startRounds(
-            NodeContext node, RegionControl control, DeviceObservations observations, Closer closer) {
+            NodeContext node, RegionControl control, RegionObservations observations, Closer closer) {
+        this.observations = observations;
         getMainLog()
                 .setProposalDelay(entry -> parseMessage(ControlEntry.parser(), entry, "The proposed entry")
                                 .hasRound()
@@ -108,32 +117,16 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     }
 
     @Override
-    public List<BindableService> startGateway(
-            NodeContext node,
-            RegionControl control,
-            DeviceObservations observations,
-            ReadingSink readingSink,
-            Closer closer) {
+    public void startGateway(
+            NodeContext node, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer) {
         Host host = process.getHost();
-        dependencies = new GatewayDependencies(
-                control, observations, readingSink, host, host.getSite(), cluster.getNodeLists(), this::publishDigest);
+        dependencies =
+                new GatewayDependencies(control, digests, readingSink, host, host.getSite(), cluster.getNodeLists());
         gateway = new GatewayDriver(process, dependencies, homeNetwork);
-        return List.of();
     }
 
     @Override
     public void startRpcServer(NodeContext node, List<BindableService> services, Closer closer) {
         services.forEach(endpoint::addService);
-    }
-
-    private void publishDigest(Digest digest) {
-        for (CellProgram peer : cluster.getCellPrograms(process.getHost().getSite())) {
-            if (!peer.equals(this)) {
-                process.sendMessage(
-                        peer.process,
-                        () -> Digests.applyDigest(
-                                digest, requireNonNull(peer.dependencies).observations()));
-            }
-        }
     }
 }

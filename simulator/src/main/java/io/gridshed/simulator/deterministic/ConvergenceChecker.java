@@ -33,7 +33,8 @@ record ConvergenceChecker(
                 .or(() -> findFirst(cluster.listServers(), this::findServerWork))
                 .or(() -> cluster.getCenter().getFirst().getProgram().readState(this::findCenterWork))
                 .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
-                .or(() -> findFirst(homes, this::findDeviceWork));
+                .or(() -> findFirst(homes, this::findDeviceWork))
+                .or(new ObservationChecker(context, cluster, homes)::findMissingObservation);
     }
 
     Optional<String> findOperatorWork() {

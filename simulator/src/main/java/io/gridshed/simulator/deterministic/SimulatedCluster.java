@@ -42,7 +42,7 @@ import java.util.regex.Pattern;
 final class SimulatedCluster implements RpcNetwork {
     static final List<String> REGIONS = List.of("north", "south");
 
-    private static final Pattern READ_METHOD_NAME = Pattern.compile("Read|Get|List|Quote");
+    private static final Pattern READ_METHOD_NAME = Pattern.compile("Read|Get|List|Quote|Query|Subscribe");
 
     private final SimulationContext context;
     private final ClusterConfig config;

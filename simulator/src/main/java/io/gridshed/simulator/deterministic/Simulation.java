@@ -102,6 +102,7 @@ public final class Simulation {
         workload.startRequests(homeFaults, serverFaults);
         homeFaults.startFaults();
         serverFaults.startFaults();
+        new ObservationChecker(context, cluster, homes).startChecks();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.ObservedPresence;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.MeterSurveyor;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
@@ -88,7 +90,7 @@ final class LoopRegion {
         this.firstDeviceNumber = firstDeviceNumber;
         random = new SplittableRandom(seed * 31 + name.hashCode());
         nowMillis = originMillis;
-        planner = new RoundPlanner(state, observations, settings);
+        planner = new RoundPlanner(readObservations(), settings);
         applyEntry(createEntry().setInitializeCellId(name));
         applyChange(RegistryChange.newBuilder()
                 .setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(1)));
@@ -114,12 +116,16 @@ final class LoopRegion {
     }
 
     void commitPresence() {
-        new PresencePlanner(state, new ObservedPresence(state, observations, settings))
+        new PresencePlanner(state, new ObservedPresence(readObservations(), settings))
                 .commitAllChanges(nowMillis, entry -> applyEntry(createEntry().setPresence(entry)));
     }
 
+    private RegionObservations readObservations() {
+        return PartitionReader.readWholeRegion(state, observations, settings);
+    }
+
     void commitWaivers() {
-        UsageWaivers.planWaivers(state, observations, () -> nowMillis)
+        UsageWaivers.planWaivers(readObservations(), () -> nowMillis)
                 .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
     }
 
@@ -143,7 +149,7 @@ final class LoopRegion {
     void replaceLeader(boolean isRestarted) {
         observations = isRestarted ? new DeviceObservations() : observations;
         observations.setDisqualifiedDevices(disqualifiedDevices);
-        planner = new RoundPlanner(state, observations, settings);
+        planner = new RoundPlanner(readObservations(), settings);
     }
 
     /** Skips to {@code originMillis} and gives every device a new appliance, also in size, and no opt-out. */

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.deterministic.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.CallOptions;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries gRPC calls over the simulated network. A call that times out may still run on the server. */
 final class SimulatedChannel extends Channel {
+    /** The deadline of a long-lived stream, whose responses arrive one by one instead of with its status. */
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private static final int MAX_UNDELIVERED_COUNT = 4;
+
     private final SimulatedProcess client;
     private final RpcNetwork network;
     private final String nodeId;
@@ -31,6 +37,10 @@ final class SimulatedChannel extends Channel {
 
     @Override
     public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+        checkArgument(
+                deadlineMicros != NO_DEADLINE || !method.getType().serverSendsOneMessage(),
+                "A call of method=%s needs a timeout in simulated time",
+                method.getFullMethodName());
         return new ClientSide<>(method, requireNonNull(options.getExecutor()));
     }
 
@@ -53,8 +63,10 @@ final class SimulatedChannel extends Channel {
         @Override
         public void start(Listener<R> responseListener, Metadata headers) {
             listener = responseListener;
-            client.scheduleTask(
-                    deadlineMicros - client.getTrueMicros(), () -> closeCall(List.of(), Status.DEADLINE_EXCEEDED));
+            if (deadlineMicros != NO_DEADLINE) {
+                client.scheduleTask(
+                        deadlineMicros - client.getTrueMicros(), () -> closeCall(List.of(), Status.DEADLINE_EXCEEDED));
+            }
         }
 
         @Override
@@ -94,6 +106,13 @@ final class SimulatedChannel extends Channel {
             closeCall(List.of(), Status.CANCELLED);
         }
 
+        void deliverResponse(R response) {
+            Listener<R> openListener = listener;
+            if (openListener != null) {
+                executor.execute(() -> openListener.onMessage(response));
+            }
+        }
+
         void closeCall(List<R> responses, Status status) {
             Listener<R> openListener = listener;
             listener = null;
@@ -109,7 +128,11 @@ final class SimulatedChannel extends Channel {
     private final class ServerSide<Q, R> extends ServerCall<Q, R> {
         private final ClientSide<Q, R> caller;
         private final SimulatedProcess server;
+
+        /** Those not yet delivered. */
         private final List<R> responses = new ArrayList<>();
+
+        private int deliveredCount;
 
         ServerSide(ClientSide<Q, R> caller, SimulatedProcess server) {
             this.server = server;
@@ -125,6 +148,29 @@ final class SimulatedChannel extends Channel {
         @Override
         public void sendMessage(R message) {
             responses.add(message);
+            if (deadlineMicros == NO_DEADLINE) {
+                transmitResponses();
+            }
+        }
+
+        /** Retransmits while the stream is full, since no new response then does. */
+        @Override
+        public boolean isReady() {
+            if (responses.size() < MAX_UNDELIVERED_COUNT || deadlineMicros != NO_DEADLINE) {
+                return true;
+            }
+            transmitResponses();
+            return false;
+        }
+
+        /** As with TCP, a transmission that arrives also delivers the lost and overtaken responses before it. */
+        private void transmitResponses() {
+            int sentCount = deliveredCount + responses.size();
+            server.sendMessage(client, () -> {
+                for (; deliveredCount < sentCount; deliveredCount++) {
+                    caller.deliverResponse(responses.removeFirst());
+                }
+            });
         }
 
         @Override

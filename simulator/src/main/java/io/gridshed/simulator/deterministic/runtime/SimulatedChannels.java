@@ -21,7 +21,7 @@ public final class SimulatedChannels implements NodeChannels {
 
     @Override
     public Channel getChannel(String nodeId) {
-        throw new UnsupportedOperationException("A call to node=" + nodeId + " needs a timeout in simulated time");
+        return new SimulatedChannel(client, network, nodeId, SimulatedChannel.NO_DEADLINE);
     }
 
     @Override

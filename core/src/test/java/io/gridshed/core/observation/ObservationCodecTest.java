@@ -1,20 +1,17 @@
-package io.gridshed.gateway.digest;
+package io.gridshed.core.observation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class DigestsTest {
+class ObservationCodecTest {
     private static final int DEVICE_COUNT = 100_000;
     private static final long NOW_MILLIS = 1_800_000_000_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final DeviceObservations sent = new DeviceObservations();
-    private final DigestWriter writer = new DigestWriter();
 
     @Test
     void reproducesRowsInAnyOrderWithUnknownValues() {
@@ -23,11 +20,10 @@ class DigestsTest {
             if (random.nextBoolean()) {
                 recordStatus(deviceIndex, NOW_MILLIS + random.nextInt(1_000_000), 1 + random.nextLong(1L << 31));
             }
-            writer.addDevice(sent, deviceIndex);
         }
         var received = new DeviceObservations();
 
-        Digests.applyDigest(writer.buildDigest(), received);
+        ObservationCodec.applyRows(ObservationCodec.encodeRows(sent, deviceIndexes), received, _ -> {});
 
         for (int deviceIndex : deviceIndexes) {
             assertThat(getRow(received, deviceIndex)).isEqualTo(getRow(sent, deviceIndex));
@@ -36,13 +32,13 @@ class DigestsTest {
 
     @Test
     void encodesAConfirmationInUnderTwelveBytes() {
+        int[] deviceIndexes = random.ints(1000, 0, DEVICE_COUNT).toArray();
         for (int row = 0; row < 1000; row++) {
-            int deviceIndex = random.nextInt(DEVICE_COUNT);
-            recordStatus(deviceIndex, NOW_MILLIS + row / 10, 123_456);
-            writer.addDevice(sent, deviceIndex);
+            recordStatus(deviceIndexes[row], NOW_MILLIS + row / 10, 123_456);
         }
 
-        assertThat(writer.buildDigest().getSerializedSize()).isLessThan(12 * 1000);
+        assertThat(ObservationCodec.encodeRows(sent, deviceIndexes).getSerializedSize())
+                .isLessThan(12 * 1000);
     }
 
     private void recordStatus(int deviceIndex, long timeMillis, long appliedIndex) {

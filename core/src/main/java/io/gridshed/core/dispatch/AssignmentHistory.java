@@ -1,0 +1,113 @@
+package io.gridshed.core.dispatch;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.AssignmentCause;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/** What a round derives from the committed changes of an event that has selected devices. */
+record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings settings) {
+    /** No round starts a device's curtailment more often than this in one event. */
+    private static final int MAXIMUM_START_COUNT = 3;
+
+    /**
+     * @param reporting the devices with a recent report
+     * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
+     */
+    DevicePools findPools(Availability availability, RoaringBitmap reporting, RoaringBitmap overdue, long nowMillis) {
+        RoaringBitmap available = RoaringBitmap.and(reporting, availability.eligible());
+
+        RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
+        releasable.andNot(overdue);
+        var resting = new RoaringBitmap();
+        long reductionLogIndex = findLastReductionLogIndex();
+
+        RoaringBitmap rotating =
+                Bitmaps.filterBitmap(releasable, deviceIndex -> index.isRotationDue(deviceIndex, nowMillis));
+        releasable.andNot(rotating);
+        for (AssignmentChange change : event.changes()) {
+            long curtailedMillis = nowMillis - getEffectiveMillis(change);
+            if (change.logIndex() > reductionLogIndex
+                    && curtailedMillis >= 0
+                    && curtailedMillis < settings.minimumOnTime().toMillis()) {
+                releasable.andNot(change.addedDevices());
+            }
+            if (nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()) {
+                resting.or(change.releasedDevices());
+            }
+        }
+        // A waived device counts as never selected. It is early in the order, so a postponed event takes it first.
+        RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.waived());
+        RoaringBitmap reusable = Bitmaps.filterBitmap(
+                RoaringBitmap.andNot(RoaringBitmap.and(available, used), resting),
+                deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT
+                        && !index.isRotationDue(
+                                deviceIndex,
+                                nowMillis + settings.minimumOnTime().toMillis()));
+        return new DevicePools(
+                index.getStrata(),
+                availability,
+                RoaringBitmap.andNot(available, used),
+                reusable,
+                releasable,
+                rotating,
+                used);
+    }
+
+    /** Returns the devices that left since the last round for another reason, such as an opt-out or a displacement. */
+    RoaringBitmap findDepartedDevices() {
+        long lastRoundLogIndex = event.rounds().getLast().change().logIndex();
+        return RoaringBitmap.or(event.changes().reversed().stream()
+                .takeWhile(change -> change.logIndex() > lastRoundLogIndex)
+                .map(AssignmentChange::releasedDevices)
+                .iterator());
+    }
+
+    /** Returns when the first selected devices began, or will begin. */
+    long getInitialBeginMillis() {
+        return getEffectiveMillis(getInitialChange());
+    }
+
+    AssignmentChange getInitialChange() {
+        return Iterables.find(event.changes(), change -> !change.addedDevices().isEmpty());
+    }
+
+    /**
+     * Returns the indexed devices whose response later previews use: those selected first, unless the system itself
+     * released them. Residents who opted out and devices that reached their duration limit stay in, since they are part of
+     * what an event delivers.
+     */
+    RoaringBitmap findInitialCohort() {
+        RoaringBitmap cohort = RoaringBitmap.and(
+                getInitialChange().addedDevices(), index.getStrata().getCandidates());
+        for (AssignmentChange change : event.changes()) {
+            if (change.cause() != AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT) {
+                cohort.andNot(Bitmaps.filterBitmap(
+                        RoaringBitmap.and(cohort, change.releasedDevices()),
+                        deviceIndex -> !index.isRotationDue(deviceIndex, change.timeMillis())));
+            }
+        }
+        return cohort;
+    }
+
+    /** Returns the log index at which the target last fell, or 0. An amend overrides the minimum on time. */
+    private long findLastReductionLogIndex() {
+        List<EventRevision> revisions = event.revisions();
+        for (int i = revisions.size() - 1; i > 0; i--) {
+            if (revisions.get(i).spec().getTargetWatts()
+                    < revisions.get(i - 1).spec().getTargetWatts()) {
+                return revisions.get(i).logIndex();
+            }
+        }
+        return 0;
+    }
+
+    long getEffectiveMillis(AssignmentChange change) {
+        return Math.max(change.timeMillis(), CommandTimes.getPlannedBeginMillis(event));
+    }
+}

@@ -1,0 +1,198 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.Partition;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.DeviceObservation;
+import io.gridshed.core.observation.proto.EventCounts;
+import io.gridshed.core.observation.proto.ImplausiblePowerQuery;
+import io.gridshed.core.observation.proto.ObservationAnswer;
+import io.gridshed.core.observation.proto.ObservationQuery;
+import io.gridshed.core.observation.proto.PresenceChanges;
+import io.gridshed.core.observation.proto.PresenceQuery;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.selection.Presence;
+import io.gridshed.protocol.message.MeteringKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Answers an {@link ObservationQuery} from one node's observations, in time linear in its partition. Thread-safe. */
+public final class PartitionReader {
+    private final RegionState state;
+    private final DeviceRegistry registry;
+    private final DeviceObservations observations;
+    private final DispatchSettings settings;
+    private final OverlapIndex overlaps;
+    private final Map<String, PartitionSampler> samplersByEventId = new ConcurrentHashMap<>();
+
+    public PartitionReader(RegionState state, DeviceObservations observations, DispatchSettings settings) {
+        this.state = state;
+        this.observations = observations;
+        this.settings = settings;
+        registry = state.getRegistry();
+        overlaps = new OverlapIndex(state);
+    }
+
+    /** Returns the observations of a region whose only node has {@code observations}. */
+    public static RegionObservations readWholeRegion(
+            RegionState state, DeviceObservations observations, DispatchSettings settings) {
+        var reader = new PartitionReader(state, observations, settings);
+        return new RegionObservations(
+                state,
+                observations,
+                query -> List.of(reader.answerQuery(query, Partition.createWholePartition(state.getRegistry()))));
+    }
+
+    /** The node must have applied the query's log index. */
+    public ObservationAnswer answerQuery(ObservationQuery query, Partition partition) {
+        RoaringBitmap devices = query.hasDevices()
+                ? Bitmaps.decodeBitmap(query.getDevices())
+                : partition.findDevices().get();
+        var reports = new DeviceReports(
+                registry,
+                observations,
+                partition.isReplica(),
+                query.getTimeMillis(),
+                settings.presenceTimeout().toMillis());
+        var answer = ObservationAnswer.newBuilder();
+        switch (query.getKindCase()) {
+            case SAMPLE_EVENT_ID ->
+                answer.setEventAggregate(samplersByEventId
+                        .computeIfAbsent(
+                                query.getSampleEventId(), _ -> new PartitionSampler(state, overlaps, devices, settings))
+                        .sampleEvent(getEvent(query.getSampleEventId(), query), devices, reports));
+            case COUNT_EVENT_ID ->
+                answer.setEventCounts(countEventDevices(getEvent(query.getCountEventId(), query), devices, reports));
+            case COUNT_HEARD_SINCE_MILLIS ->
+                answer.setDeviceCount(Bitmaps.filterBitmap(
+                                devices,
+                                deviceIndex ->
+                                        observations.getLastHeardMillis(deviceIndex) >= query.getCountHeardSinceMillis()
+                                                && registry.isOwned(deviceIndex))
+                        .getCardinality());
+            case FIND_PRESENCE_CHANGES -> {
+                discardStoppedSamplers();
+                answer.setPresenceChanges(findPresenceChanges(query.getFindPresenceChanges(), devices, reports));
+            }
+            case FIND_CONFIRMED ->
+                answer.setDevices(Bitmaps.encodeBitmap(Bitmaps.filterBitmap(devices, this::isConfirmed)));
+            case FIND_IMPLAUSIBLE_POWER ->
+                answer.setDevices(Bitmaps.encodeBitmap(findImplausiblePower(query.getFindImplausiblePower(), devices)));
+            case GET_OBSERVATION -> answer.setObservation(getObservation(devices.first(), reports));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("query=" + query + " has no known kind");
+        }
+        return answer.build();
+    }
+
+    private RegionEvent getEvent(String eventId, ObservationQuery query) {
+        return state.findEvent(eventId)
+                .flatMap(event -> event.findAsOf(query.getLogIndex()))
+                .orElseThrow(() -> new IllegalStateException(
+                        "event_id=" + eventId + " is unknown at log_index=" + query.getLogIndex()));
+    }
+
+    /** The presence query calls this, because it is periodic. */
+    private void discardStoppedSamplers() {
+        samplersByEventId
+                .keySet()
+                .removeIf(eventId ->
+                        state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
+    }
+
+    /** An uncovered device counts with what this node last heard of it, so it is never falsely confirmed. */
+    private EventCounts countEventDevices(RegionEvent event, RoaringBitmap devices, DeviceReports reports) {
+        RoaringBitmap assigned = RoaringBitmap.and(event.assignedDevices(), devices);
+        RoaringBitmap unconfirmedReleases = RoaringBitmap.or(event.changes().stream()
+                .map(change -> Bitmaps.filterBitmap(
+                        RoaringBitmap.and(change.releasedDevices(), devices),
+                        deviceIndex -> observations.getConfirmedIndex(deviceIndex) < change.logIndex()))
+                .iterator());
+        unconfirmedReleases.andNot(assigned);
+        int confirmedCount = 0;
+        int curtailedCount =
+                Bitmaps.filterBitmap(unconfirmedReleases, this::isCurtailed).getCardinality();
+        // One pass, because both counts read the same cache line of each device.
+        for (int deviceIndex : assigned.toArray()) {
+            confirmedCount += isConfirmed(deviceIndex) ? 1 : 0;
+            curtailedCount += isCurtailed(deviceIndex) ? 1 : 0;
+        }
+        return EventCounts.newBuilder()
+                .setConfirmedCount(confirmedCount)
+                .setCurtailedCount(curtailedCount)
+                .setUnconfirmedReleaseCount(unconfirmedReleases.getCardinality())
+                .setUncoveredCount(Bitmaps.filterBitmap(
+                                RoaringBitmap.or(assigned, unconfirmedReleases),
+                                deviceIndex -> !reports.isCovered(deviceIndex))
+                        .getCardinality())
+                .build();
+    }
+
+    private PresenceChanges findPresenceChanges(PresenceQuery query, RoaringBitmap devices, DeviceReports reports) {
+        Presence committed = state.getCandidateTable().presence();
+        // A non-voter has no readings, and so no survey of its own.
+        BitSet disqualified = observations
+                .findDisqualifiedDevices()
+                .orElseGet(() -> BitSetUtil.bitsetOf(committed.disqualifiedDevices()));
+        var profiler = new PowerProfiler(state);
+        RoaringBitmap silent = Bitmaps.filterBitmap(devices, deviceIndex -> {
+            long measurement = reports.getMeasurement(deviceIndex);
+            if (measurement != PowerMeasurement.UNKNOWN && !disqualified.get(deviceIndex)) {
+                profiler.addDevice(deviceIndex, PowerMeasurement.getPowerWatts(measurement));
+            }
+            return measurement == PowerMeasurement.UNKNOWN;
+        });
+        RoaringBitmap added = RoaringBitmap.andNot(devices, committed.reportingDevices());
+        added.andNot(silent);
+        RoaringBitmap removed = Bitmaps.filterBitmap(
+                RoaringBitmap.and(silent, committed.reportingDevices()),
+                deviceIndex -> query.getShouldRemoveUncovered() || reports.isCovered(deviceIndex));
+        return PresenceChanges.newBuilder()
+                .setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setRemovedDevices(Bitmaps.encodeBitmap(removed))
+                .setPower(profiler.toProfile())
+                .setUncoveredCount(
+                        RoaringBitmap.andCardinality(silent, committed.reportingDevices()) - removed.getCardinality())
+                .build();
+    }
+
+    private RoaringBitmap findImplausiblePower(ImplausiblePowerQuery query, RoaringBitmap devices) {
+        return Bitmaps.filterBitmap(
+                        devices,
+                        deviceIndex -> deviceIndex >= query.getFirstDeviceIndex() && hasImplausiblePower(deviceIndex))
+                .limit(query.getLimit());
+    }
+
+    private DeviceObservation getObservation(int deviceIndex, DeviceReports reports) {
+        return DeviceObservation.newBuilder()
+                .setIsCovered(reports.isCovered(deviceIndex))
+                .setHeardMillis(observations.getLastHeardMillis(deviceIndex))
+                .setConfirmedIndex(observations.getConfirmedIndex(deviceIndex))
+                .setMeasurement(observations.getMeasurement(deviceIndex))
+                .build();
+    }
+
+    private boolean hasImplausiblePower(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        return measurement != PowerMeasurement.UNKNOWN
+                && registry.getMeteringKind(deviceIndex) != MeteringKind.NONE
+                && !registry.getMeterRange(deviceIndex).isPlausible(PowerMeasurement.getPowerWatts(measurement))
+                && registry.isOwned(deviceIndex);
+    }
+
+    private boolean isConfirmed(int deviceIndex) {
+        return observations.getConfirmedIndex(deviceIndex) >= state.getShadows().getCommandIndex(deviceIndex);
+    }
+
+    private boolean isCurtailed(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
+    }
+}

@@ -1,0 +1,69 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.observation.proto.EventAggregate;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Keeps what one node needs between rounds to sample its partition of one event. Thread-safe. */
+final class PartitionSampler {
+    private final RegionState state;
+    private final OverlapIndex overlaps;
+    private final DispatchSettings settings;
+    private final ThermostatActivity thermostatActivity;
+    private final long creationLogIndex;
+
+    /** Covers the candidates among {@link #indexedDevices}. */
+    private @Nullable EventIndex index;
+
+    private RoaringBitmap indexedDevices;
+    private int indexedChangeCount;
+
+    PartitionSampler(RegionState state, OverlapIndex overlaps, RoaringBitmap devices, DispatchSettings settings) {
+        this.state = state;
+        this.overlaps = overlaps;
+        this.settings = settings;
+        indexedDevices = devices;
+        thermostatActivity = new ThermostatActivity(devices);
+        creationLogIndex = state.getAppliedIndex();
+    }
+
+    synchronized EventAggregate sampleEvent(RegionEvent event, RoaringBitmap devices, DeviceReports reports) {
+        // A deposed leader, or a delayed request, may ask about an earlier state of the event.
+        if (index == null
+                || !index.matchesDesign(event.design())
+                || !devices.equals(indexedDevices)
+                || event.changes().size() < indexedChangeCount) {
+            index = new EventIndex(event.design(), Strata.fromDesign(event.design(), devices));
+        }
+        indexedDevices = devices;
+        indexedChangeCount = event.changes().size();
+        index.indexChanges(event, state);
+        RoaringBitmap usedByOthers = overlaps.findOverlap(
+                        event.getEventId(), index.getStrata(), index.getFinishedOverlap())
+                .usedByOthers();
+        usedByOthers.andNot(index.findLastReleased(event, state.getShadows(), usedByOthers));
+
+        var aggregate = EventAggregate.newBuilder();
+        new EventSampler(event, index, reports, creationLogIndex, settings)
+                .sampleStrata(usedByOthers)
+                .forEach(sample -> aggregate.addStrata(sample.toAggregate()));
+        thermostatActivity
+                .addReports(findControlThermostats(event, index.getStrata(), usedByOthers), reports, settings)
+                .ifPresent(aggregate::setThermostats);
+        return aggregate.build();
+    }
+
+    private static RoaringBitmap findControlThermostats(RegionEvent event, Strata strata, RoaringBitmap usedByOthers) {
+        RoaringBitmap controls = RoaringBitmap.or(IntStream.range(0, strata.getStratumCount())
+                .filter(i -> strata.getDeviceType(i) == DeviceType.THERMOSTAT)
+                .mapToObj(strata::getMembers)
+                .iterator());
+        controls.andNot(event.selectedDevices());
+        controls.andNot(usedByOthers);
+        return controls;
+    }
+}

@@ -1,0 +1,235 @@
+package io.gridshed.region.observation;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
+import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.core.observation.QueryExecutor;
+import io.gridshed.core.observation.proto.ObservationAnswer;
+import io.gridshed.core.observation.proto.ObservationQuery;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.proto.PartitionServiceGrpc;
+import io.gridshed.gateway.proto.QueryPartitionRequest;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.task.Signal;
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Runs a query on the nodes of the cell. Thread-safe.
+ *
+ * <p>An attempt names a set of nodes, which determines each node's partition. Its answers count only if all arrive, and
+ * those of two attempts are never combined, so each device counts exactly once. A node that does not answer is left out of
+ * the next attempt, in which other nodes answer for its devices.
+ */
+public final class CellQueryExecutor implements QueryExecutor {
+    /** After this long, a second attempt runs without the slow nodes, if every device keeps a replica in it. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(40);
+
+    /** After this long, the slow nodes are left out even if that leaves devices uncovered. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A node that has just started or resumed waits this long to learn of a majority of synchronized nodes. */
+    private static final Duration MAJORITY_TIMEOUT = Duration.ofMillis(500);
+
+    private static final Duration MAJORITY_POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final NodeContext context;
+    private final RegionState state;
+    private final DigestExchange exchange;
+    private final NodeRanks ranks;
+    private final PartitionReader reader;
+    private final String[] nodeIds;
+    private final int majorityCount;
+    private final Counter repeatedAttemptCounter;
+
+    public CellQueryExecutor(
+            NodeContext context, RegionState state, DigestExchange exchange, DispatchSettings settings) {
+        this.context = context;
+        this.state = state;
+        this.exchange = exchange;
+        ranks = exchange.getRanks();
+        reader = new PartitionReader(state, exchange.getObservations(), settings);
+        nodeIds = new String[ranks.getNodeCount()];
+        for (NodeConfig peer : context.getPeers()) {
+            nodeIds[ranks.getNodeIndex(peer.toNodeAddress())] = peer.id();
+        }
+        majorityCount = context.config().getVoters(context.node().site()).size() / 2 + 1;
+        repeatedAttemptCounter = Counter.builder("gridshed.observations.repeated.queries")
+                .description("Attempts of a query that leave out a slow or failed node")
+                .register(context.metrics());
+        Gauge.builder(
+                        "gridshed.observations.missing.nodes",
+                        () -> exchange.getRanks().getNodeCount() - Integer.bitCount(exchange.findSynchronizedNodes(0)))
+                .description("Nodes of the cell that are down, or have not copied the observations of their devices")
+                .register(context.metrics());
+    }
+
+    /** Returns the service that answers the other nodes. */
+    public BindableService createService(Supplier<CompletableFuture<?>> startReadBarrier) {
+        return new PartitionService(state, startReadBarrier, this, exchange);
+    }
+
+    @Override
+    public List<ObservationAnswer> executeQuery(ObservationQuery query) {
+        try {
+            return runAttempts(query, awaitMajority());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw Status.UNAVAILABLE
+                    .withDescription("The query was interrupted")
+                    .withCause(e)
+                    .asRuntimeException();
+        }
+    }
+
+    ObservationAnswer answerLocally(ObservationQuery query, int nodeMask) {
+        return reader.answerQuery(query, ranks.getLocalPartition(nodeMask));
+    }
+
+    private int awaitMajority() throws InterruptedException {
+        int nodeMask = exchange.findSynchronizedNodes(0);
+        for (long pollCount = MAJORITY_TIMEOUT.dividedBy(MAJORITY_POLL_INTERVAL);
+                pollCount > 0 && Integer.bitCount(nodeMask) < majorityCount;
+                pollCount--) {
+            context.runtime().getWaiter().sleepFor(MAJORITY_POLL_INTERVAL);
+            nodeMask = exchange.findSynchronizedNodes(0);
+        }
+        return nodeMask;
+    }
+
+    /** This ends, because each failed attempt excludes another peer, and this node always answers. */
+    private List<ObservationAnswer> runAttempts(ObservationQuery query, int firstNodeMask) throws InterruptedException {
+        var progress = new Signal(context.runtime().getWaiter());
+        int excludedMask = 0;
+        var attempt = new Attempt(query, firstNodeMask, progress);
+        while (true) {
+            Optional<Attempt> complete = awaitAny(List.of(attempt), progress, HEDGE_DELAY);
+            if (complete.isEmpty()) {
+                List<Attempt> attempts = new ArrayList<>(List.of(attempt));
+                int hedgeMask = exchange.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
+                if (hasAllReplicas(query, hedgeMask)) {
+                    repeatedAttemptCounter.increment();
+                    attempts.add(new Attempt(query, hedgeMask, progress));
+                }
+                complete = awaitAny(attempts, progress, ANSWER_TIMEOUT);
+            }
+            if (complete.isPresent()) {
+                return complete.get().getAnswers();
+            }
+            excludedMask |= attempt.findMissingNodes();
+            repeatedAttemptCounter.increment();
+            attempt = new Attempt(query, exchange.findSynchronizedNodes(excludedMask), progress);
+        }
+    }
+
+    /** Returns whether every queried device has a replica in {@code nodeMask}. */
+    private boolean hasAllReplicas(ObservationQuery query, int nodeMask) {
+        return ranks.getNodeCount() - Integer.bitCount(nodeMask) < NodeRanks.REPLICA_COUNT
+                || (query.hasDevices()
+                        && Bitmaps.decodeBitmap(query.getDevices()).stream()
+                                .allMatch(deviceIndex -> (ranks.getReplicaMask(deviceIndex) & nodeMask) != 0));
+    }
+
+    /** Returns the first attempt that has all its answers, or nothing once all have failed or {@code timeout} has passed. */
+    private Optional<Attempt> awaitAny(List<Attempt> attempts, Signal progress, Duration timeout)
+            throws InterruptedException {
+        long deadlineNanos = context.timeSource().getMonotonicNanos() + timeout.toNanos();
+        while (true) {
+            Optional<Attempt> complete =
+                    attempts.stream().filter(Attempt::isComplete).findFirst();
+            long remainingNanos = deadlineNanos - context.timeSource().getMonotonicNanos();
+            if (complete.isPresent() || remainingNanos <= 0 || attempts.stream().allMatch(Attempt::hasFailed)) {
+                return complete;
+            }
+            progress.awaitNotification(Duration.ofNanos(remainingNanos));
+        }
+    }
+
+    /** Returns, by node index, the query for each node that has a queried device in its partition. */
+    private Map<Integer, ObservationQuery> divideQuery(ObservationQuery query, int nodeMask) {
+        Map<Integer, ObservationQuery> queries = new TreeMap<>();
+        if (query.hasDevices()) {
+            Map<Integer, RoaringBitmap> devices = new HashMap<>();
+            Bitmaps.decodeBitmap(query.getDevices())
+                    .forEach((int deviceIndex) -> devices.computeIfAbsent(
+                                    ranks.findBestNode(deviceIndex, nodeMask), _ -> new RoaringBitmap())
+                            .add(deviceIndex));
+            devices.forEach((nodeIndex, bitmap) -> queries.put(
+                    nodeIndex,
+                    query.toBuilder().setDevices(Bitmaps.encodeBitmap(bitmap)).build()));
+        } else {
+            for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
+                queries.put(nodeIndex, query);
+            }
+        }
+        return queries;
+    }
+
+    private final class Attempt {
+        private final Map<Integer, Future<ObservationAnswer>> answersByNodeIndex = new TreeMap<>();
+
+        /** Returns once this node has answered, by when the others should have too. */
+        Attempt(ObservationQuery query, int nodeMask, Signal progress) {
+            Map<Integer, ObservationQuery> queries = divideQuery(query, nodeMask);
+            ObservationQuery localQuery = queries.remove(ranks.getLocalNodeIndex());
+            var request = QueryPartitionRequest.newBuilder().addAllNodeHashes(ranks.listNodeHashes(nodeMask));
+            queries.forEach((nodeIndex, nodeQuery) -> {
+                ListenableFuture<ObservationAnswer> answer = PartitionServiceGrpc.newFutureStub(
+                                context.channels().getChannel(nodeIds[nodeIndex], CALL_TIMEOUT))
+                        .withExecutor(MoreExecutors.directExecutor())
+                        .queryPartition(request.setQuery(nodeQuery).build());
+                answer.addListener(progress::notifyWaiter, MoreExecutors.directExecutor());
+                answersByNodeIndex.put(nodeIndex, answer);
+            });
+            if (localQuery != null) {
+                answersByNodeIndex.put(
+                        ranks.getLocalNodeIndex(),
+                        CompletableFuture.completedFuture(answerLocally(localQuery, nodeMask)));
+            }
+        }
+
+        boolean isComplete() {
+            return Integer.bitCount(findNodes(Future.State.SUCCESS)) == answersByNodeIndex.size();
+        }
+
+        boolean hasFailed() {
+            return findNodes(Future.State.FAILED) != 0;
+        }
+
+        /** Returns the nodes whose call has failed or, if there are none, those that have yet to answer. */
+        int findMissingNodes() {
+            return findNodes(hasFailed() ? Future.State.FAILED : Future.State.RUNNING);
+        }
+
+        List<ObservationAnswer> getAnswers() {
+            return answersByNodeIndex.values().stream().map(Future::resultNow).toList();
+        }
+
+        private int findNodes(Future.State expectedState) {
+            return answersByNodeIndex.entrySet().stream()
+                    .filter(entry -> entry.getValue().state() == expectedState)
+                    .mapToInt(entry -> 1 << entry.getKey())
+                    .sum();
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.gridshed.region.observation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.ObservationAnswer;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EnrollDevices;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.DigestStreams;
+import io.gridshed.gateway.proto.PartitionServiceGrpc;
+import io.gridshed.gateway.proto.QueryPartitionRequest;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.rpc.RpcServer;
+import io.grpc.stub.StreamObserver;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs five nodes' digest streams and queries over real RPC, on one shared state without a log. */
+class CellQueryExecutorTest {
+    private static final int NODE_COUNT = 5;
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int DEVICE_COUNT = 1000;
+    private static final long HEARD_MILLIS = 1_800_000_000_000L;
+
+    private record Node(
+            NodeContext context,
+            DigestExchange digests,
+            DigestStreams streams,
+            RpcServer server,
+            RegionObservations observations) {
+        void stopNode() {
+            server.close();
+            streams.close();
+            context.close();
+        }
+    }
+
+    private final RegionStateMachine state = new RegionStateMachine();
+    private final List<Node> nodes = new ArrayList<>();
+    private final Set<Integer> unresponsiveNodes = ConcurrentHashMap.newKeySet();
+
+    /** The nodes' monotonic time. It advances only on request, so that a busy machine causes no timeout. */
+    private final AtomicLong nowNanos = new AtomicLong();
+
+    private ClusterDirectory directory;
+
+    @AfterEach
+    void stopNodes() {
+        nodes.forEach(Node::stopNode);
+    }
+
+    @Test
+    void countsEachDeviceOnceThroughSlowStoppedAndRestartedNodes(@TempDir Path path) throws IOException {
+        startCell(path);
+        awaitRowCount(0);
+        for (Node node : nodes) {
+            int[] deviceIndexes = node.digests()
+                    .getRanks()
+                    .getLocalPartition(NodeList.ALL_NODES)
+                    .findDevices()
+                    .get()
+                    .toArray();
+            IntStream.of(deviceIndexes)
+                    .forEach(deviceIndex -> node.digests().getObservations().recordContact(deviceIndex, HEARD_MILLIS));
+            node.digests().addHeardDevices(IntArrayList.wrap(deviceIndexes), true);
+        }
+        awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+        RegionObservations observations = nodes.getFirst().observations();
+        assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
+
+        unresponsiveNodes.add(1);
+        assertThat(runWithAdvancingTime(Duration.ofSeconds(1), () -> observations.countHeardDevices(HEARD_MILLIS)))
+                .isEqualTo(DEVICE_COUNT);
+
+        unresponsiveNodes.add(2);
+        assertThat(runWithAdvancingTime(TIMEOUT, () -> observations.countHeardDevices(0)))
+                .isEqualTo(DEVICE_COUNT);
+        int sharedDeviceIndex = nodes.get(1)
+                .digests()
+                .getObservations()
+                .findObservedDevices(nodes.get(2).digests().getRanks()::isLocalReplica)
+                .first();
+        assertThat(runWithAdvancingTime(TIMEOUT, () -> observations.getObservation(sharedDeviceIndex, HEARD_MILLIS))
+                        .getIsCovered())
+                .isFalse();
+        unresponsiveNodes.clear();
+        awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+
+        for (int position : List.of(1, 2)) {
+            nodes.get(position).stopNode();
+            assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
+            nodes.set(position, startNode(position));
+            assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
+            awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+        }
+        assertThat(observations.getObservation(sharedDeviceIndex, HEARD_MILLIS).getHeardMillis())
+                .isEqualTo(HEARD_MILLIS);
+    }
+
+    private <T> T runWithAdvancingTime(Duration maxDuration, Supplier<T> query) {
+        long endNanos = nowNanos.get() + maxDuration.toNanos();
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(query);
+        await().pollInterval(Duration.ofMillis(50)).atMost(TIMEOUT).until(() -> {
+            nowNanos.updateAndGet(
+                    nanos -> Math.min(endNanos, nanos + Duration.ofMillis(50).toNanos()));
+            return result.isDone();
+        });
+        return result.join();
+    }
+
+    private void awaitRowCount(int rowCount) {
+        await().atMost(TIMEOUT)
+                .until(() -> nodes.stream()
+                                .allMatch(
+                                        node -> Integer.bitCount(node.digests().findSynchronizedNodes(0)) == NODE_COUNT)
+                        && nodes.stream()
+                                        .mapToInt(node -> node.digests()
+                                                .getObservations()
+                                                .findObservedDevices(_ -> true)
+                                                .getCardinality())
+                                        .sum()
+                                == rowCount);
+    }
+
+    private void startCell(Path path) throws IOException {
+        var enrollment = EnrollDevices.newBuilder();
+        IntStream.range(0, DEVICE_COUNT)
+                .forEach(index ->
+                        enrollment.addDevicesBuilder().setDeviceId("d" + index).setRatedWatts(1000));
+        state.applyEntry(
+                1,
+                RegionStateMachine.createEntry(HEARD_MILLIS)
+                        .setInitializeCellId("cell")
+                        .build());
+        applyChange(RegistryChange.newBuilder()
+                .setCenterSequence(1)
+                .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1)));
+        applyChange(RegistryChange.newBuilder().setCenterSequence(2).setEnrollDevices(enrollment));
+        directory = ClusterDirectory.locateCluster(path);
+        ClusterConfig config =
+                new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, NODE_COUNT, 0, 300).createConfigOnFreePorts();
+        SecretGenerator.generateSecrets(
+                directory.getSecrets(), config, Instant.ofEpochMilli(SystemTimeSource.INSTANCE.getEpochMillis()));
+        directory.writeConfig(config);
+        for (int position = 0; position < NODE_COUNT; position++) {
+            nodes.add(startNode(position));
+        }
+    }
+
+    private void applyChange(RegistryChange.Builder change) {
+        state.applyEntry(
+                state.getAppliedIndex() + 1,
+                RegionStateMachine.createEntry(HEARD_MILLIS)
+                        .setRegistryChange(change)
+                        .build());
+    }
+
+    private Node startNode(int position) throws IOException {
+        NodeContext context = NodeContext.openContext(directory, "north-" + (position + 1), new TimeSource() {
+            @Override
+            public long getEpochMillis() {
+                return HEARD_MILLIS;
+            }
+
+            @Override
+            public long getMonotonicNanos() {
+                return nowNanos.get();
+            }
+        });
+        DigestExchange digests = DigestExchange.createExchange(context, state.getRegistry());
+        var executor = new CellQueryExecutor(context, state, digests, DispatchSettings.DEFAULT);
+        Supplier<CompletableFuture<?>> startReadBarrier = () -> CompletableFuture.completedFuture(null);
+        DigestStreams streams = DigestStreams.startStreams(context, digests, startReadBarrier);
+        var service = new PartitionService(state, startReadBarrier, executor, digests);
+        var faultyService = new PartitionServiceGrpc.PartitionServiceImplBase() {
+            @Override
+            public void queryPartition(QueryPartitionRequest request, StreamObserver<ObservationAnswer> observer) {
+                if (!unresponsiveNodes.contains(position)) {
+                    service.queryPartition(request, observer);
+                }
+            }
+        };
+        return new Node(
+                context,
+                digests,
+                streams,
+                RpcServer.startServer(context.node(), context.secrets(), List.of(streams, faultyService)),
+                new RegionObservations(state, digests.getObservations(), executor));
+    }
+}
