@@ -84,7 +84,6 @@ public final class SimulatedFleet implements Fleet {
         List<int[]> partitions =
                 partitionDevices(options, runningDevices.stream().toArray());
         MqttConnector mqttConnector = createMqttConnector(options, runningDevices);
-        writeInitialHistory(options, shardDevices, partitions.size());
 
         long intervalMillis = population.getDefinition().telemetry().intervalSeconds() * 1000L;
         long originMillis = ReferenceClock.getMicros() / 1000 / intervalMillis * intervalMillis;
@@ -93,12 +92,19 @@ public final class SimulatedFleet implements Fleet {
         var blueprint = new FleetBlueprint(options, credentials, appliances, originMillis, mqttConnector);
         List<DeviceGroup> groups = IntStream.range(0, partitions.size())
                 .parallel()
-                .mapToObj(number -> createGroup(blueprint, number, partitions.get(number)))
+                .mapToObj(number -> createGroup(blueprint, number, partitions.size(), partitions.get(number)))
                 .toList();
         for (int number = 0; number < groups.size(); number++) {
-            groups.get(number).getLoop().startThread("fleet-" + number, groups.get(number));
+            groups.get(number).getLoop().startThread("fleet-" + number);
         }
-        return new SimulatedFleet(options, shardDevices, groups, appliances, mqttConnector);
+        var fleet = new SimulatedFleet(options, shardDevices, groups, appliances, mqttConnector);
+        try {
+            writeInitialHistory(options, shardDevices, partitions.size());
+        } catch (IOException e) {
+            fleet.close();
+            throw e;
+        }
+        return fleet;
     }
 
     @Override
@@ -329,9 +335,9 @@ public final class SimulatedFleet implements Fleet {
         }
     }
 
-    private static DeviceGroup createGroup(FleetBlueprint blueprint, int groupNumber, int[] devices) {
+    private static DeviceGroup createGroup(FleetBlueprint blueprint, int groupNumber, int groupCount, int[] devices) {
         try {
-            return new DeviceGroup(blueprint, groupNumber, devices);
+            return new DeviceGroup(blueprint, groupNumber, groupCount, devices);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

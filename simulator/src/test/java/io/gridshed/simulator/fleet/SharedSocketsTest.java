@@ -3,6 +3,8 @@ package io.gridshed.simulator.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.simulator.fleet.link.SharedSockets;
@@ -11,10 +13,47 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SharedSocketsTest {
+    @Test
+    void deliversEachQueuedDatagramSeparatelyToItsOwnPort() throws IOException {
+        try (var sockets = new SharedSockets(1, List.of("127.0.0.1"));
+                var first = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"));
+                var second = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
+            var node = new NodeAddress("127.0.0.1", first.getLocalPort(), second.getLocalPort(), 1);
+            ListMultimap<DatagramSocket, ByteBuffer> expected = ArrayListMultimap.create();
+            var random = new Random(1);
+            for (int index = 0; index < 100; index++) {
+                boolean isBacklog = index % 10 == 0;
+                byte[] datagram = new byte[index % 6 == 0 ? 1 + random.nextInt(80) : 40];
+                random.nextBytes(datagram);
+                expected.put(isBacklog ? second : first, ByteBuffer.wrap(datagram));
+                sockets.sendDatagram(
+                        0,
+                        sockets.resolvePort(node, isBacklog ? MessageKind.BACKLOG_UPLOAD : MessageKind.SYNC),
+                        datagram);
+            }
+            sockets.flushDatagrams();
+
+            assertThat(sockets.getCounts().sentCount()).isEqualTo(100);
+            for (DatagramSocket server : expected.keySet()) {
+                server.setSoTimeout(60_000);
+                List<ByteBuffer> received = new ArrayList<>();
+                while (received.size() < expected.get(server).size()) {
+                    var packet = new DatagramPacket(new byte[5000], 5000);
+                    server.receive(packet);
+                    received.add(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
+                }
+                assertThat(received).containsExactlyInAnyOrderElementsOf(expected.get(server));
+            }
+        }
+    }
+
     @Test
     void reachesNodesOfBothAddressFamilies() throws IOException {
         assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "The host has no IPv6");
@@ -26,6 +65,7 @@ class SharedSocketsTest {
                     int port = server.getLocalPort();
                     var node = new NodeAddress(host, port, port, port);
                     sockets.sendDatagram(0, sockets.resolvePort(node, MessageKind.BACKLOG_UPLOAD), new byte[] {7});
+                    sockets.flushDatagrams();
 
                     var packet = new DatagramPacket(new byte[1], 1);
                     server.receive(packet);

@@ -63,6 +63,10 @@ public final class HomeLink {
         return Math.max(lastPortChangeMillis, nowMillis - mappingTimeoutMillis);
     }
 
+    public long getUplinkIdleMicros() {
+        return uplinkIdleMicros;
+    }
+
     /** Queues a datagram for the uplink. Returns when its last bit has been sent, or {@link #DROPPED}. */
     public long enqueueUplink(long nowMicros, int payloadLength) {
         double kilobitsPerSecond = linkClass.uplinkKilobitsPerSecond();

@@ -21,8 +21,11 @@ public final class RouterMappings {
     private final long[] mappings;
 
     private final int socketCount;
+    private final int socketsPerEndpoint;
 
-    public RouterMappings(int deviceCount, int socketCount) {
+    /** @param socketsPerEndpoint the number of sockets over which the first mappings to one endpoint spread */
+    public RouterMappings(int deviceCount, int socketCount, int socketsPerEndpoint) {
+        this.socketsPerEndpoint = socketsPerEndpoint;
         this.socketCount = socketCount;
         mappings = new long[deviceCount * MAPPINGS_PER_DEVICE];
     }
@@ -37,7 +40,7 @@ public final class RouterMappings {
         long mapping = mappings[index];
         int socketIndex = (int) ((mapping & ADDRESS_MASK) >>> ENDPOINT_BITS);
         if ((mapping & ENDPOINT_MASK) != endpointNumber) {
-            socketIndex = deviceSlot % socketCount;
+            socketIndex = (endpointNumber + deviceSlot % socketsPerEndpoint) % socketCount;
         } else if (mapping >>> TIME_SHIFT < earliestMillis) {
             socketIndex = (socketIndex + 1) % socketCount;
         }
@@ -50,6 +53,11 @@ public final class RouterMappings {
         long mapping = mappings[findEntry(deviceSlot, endpointNumber)];
         return (mapping & ADDRESS_MASK) == packAddress(socketIndex, endpointNumber)
                 && mapping >>> TIME_SHIFT >= earliestMillis;
+    }
+
+    /** Loads the device's mappings into the cache, and returns a value that depends on the loads. */
+    public long prefetchMappings(int deviceSlot) {
+        return mappings[deviceSlot * MAPPINGS_PER_DEVICE];
     }
 
     /** Makes the device's mappings older than any positive {@code earliestMillis}. */

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.fleet.link;
 
-import java.net.InetSocketAddress;
+import io.gridshed.gateway.socket.PeerAddress;
 
 /** A UDP port of a server, numbered from 1 within one {@link SharedSockets}. */
-public record ServerPort(int number, InetSocketAddress address) {}
+public record ServerPort(int number, PeerAddress address, boolean isLoopback) {}

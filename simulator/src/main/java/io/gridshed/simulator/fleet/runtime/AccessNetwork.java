@@ -28,13 +28,14 @@ final class AccessNetwork {
     private final SharedSockets sockets;
     private final RouterMappings mappings;
     private final Map<String, MessageHold> holds = new LinkedHashMap<>();
+    private long flushCount;
     private long datagramCount;
     private long datagramBytes;
 
-    AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount) {
+    AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount, int socketsPerEndpoint) {
         this.loop = loop;
         this.sockets = sockets;
-        mappings = new RouterMappings(deviceCount, sockets.getSocketCount());
+        mappings = new RouterMappings(deviceCount, sockets.getSocketCount(), socketsPerEndpoint);
     }
 
     /** @param confirmed the command to log as confirmed if the datagram leaves the link */
@@ -86,6 +87,15 @@ final class AccessNetwork {
 
     long getDatagramBytes() {
         return datagramBytes;
+    }
+
+    void flushDatagrams() {
+        sockets.flushDatagrams();
+        flushCount++;
+    }
+
+    long prefetchMappings(int slot) {
+        return mappings.prefetchMappings(slot);
     }
 
     void clearMappings(SimulatedDevice device) {
@@ -150,6 +160,11 @@ final class AccessNetwork {
             }
         }
 
+        @Override
+        protected final long prefetchData() {
+            return device.recorder.prefetchConfirmation();
+        }
+
         abstract void deliverMessage();
 
         abstract Transit createCopy();
@@ -198,6 +213,11 @@ final class AccessNetwork {
             if (confirmed != null) {
                 device.recorder.logConfirmed(confirmed);
             }
+            // A flush may reorder datagrams, so it holds at most one of each device.
+            if (device.pendingFlushNumber > flushCount) {
+                flushDatagrams();
+            }
+            device.pendingFlushNumber = flushCount + 1;
             sockets.sendDatagram(socketIndex, destination, datagram);
         }
 
@@ -214,6 +234,7 @@ final class AccessNetwork {
 
         ToDevice(SimulatedDevice device, ServerPort source, int socketIndex, FromNode message) {
             super(device);
+            setPrefetchKey(device.slot);
             this.source = source;
             this.socketIndex = socketIndex;
             this.message = message;

@@ -10,7 +10,6 @@ import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.HomeOutages;
 import io.gridshed.simulator.fleet.link.LinkTraffic;
 import io.gridshed.simulator.fleet.link.RouterMappings;
-import io.gridshed.simulator.fleet.link.ServerPort;
 import io.gridshed.simulator.fleet.link.SharedSockets;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
@@ -38,6 +37,13 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private static final int DEVICES_PER_SOCKET = 16_384;
     private static final int MIN_SOCKET_COUNT = 4;
+
+    /**
+     * The source ports from which a server port hears from the fleet at first. It needs many to spread its load over its
+     * threads, while the fewer a loop uses, the more datagrams share a packet.
+     */
+    private static final int SOURCE_PORTS_PER_ENDPOINT = 32;
+
     private static final double OVERRIDE_APPLIANCE_HOURS = 8;
 
     /** The devices that may be connecting at once. More would queue at busy nodes until their requests time out. */
@@ -48,7 +54,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
 
     private final FleetBlueprint blueprint;
     private final FleetDefinition definition;
-    private final EventLoop loop = new EventLoop();
+    private final EventLoop loop = new EventLoop(this);
     private final int[] deviceNumbers;
     private final SimulatedDevice[] devices;
     /** The first slot of each home, followed by the device count. */
@@ -56,15 +62,18 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
 
     private final SharedSockets sockets;
     private final GroupContext context;
-    private final SharedSockets.Receiver receiver = this::receiveDatagram;
-    private final IntConsumer wakeupHandler = this::wakeUpDevice;
+    private final DevicePrefetcher prefetcher;
+    private final InputBatch input;
+    private final IntArrayList dueSlots = new IntArrayList();
+    private final IntConsumer dueSlotCollector = dueSlots::add;
     private @Nullable HomeOutages outages;
     private int bootedCount;
     private int mqttDeviceCount;
     private FleetProgress startProgress = new FleetProgress(0, 0, 0);
 
     /** @param deviceNumbers at least one device, ascending, with all running devices of each home */
-    public DeviceGroup(FleetBlueprint blueprint, int groupNumber, int[] deviceNumbers) throws IOException {
+    public DeviceGroup(FleetBlueprint blueprint, int groupNumber, int groupCount, int[] deviceNumbers)
+            throws IOException {
         this.blueprint = blueprint;
         this.deviceNumbers = deviceNumbers;
         definition = blueprint.options().population().getDefinition();
@@ -78,7 +87,8 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 new DeadlineWheel(deviceNumbers.length, loop.getNextTick()),
                 // Session nonces must differ between runs against one cluster, so this stream is not seeded.
                 new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
-                new AccessNetwork(loop, sockets, deviceNumbers.length),
+                new AccessNetwork(
+                        loop, sockets, deviceNumbers.length, Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount)),
                 log,
                 new ReadingContext(
                         blueprint.originMillis(),
@@ -91,6 +101,8 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                         * 3600e6
                         / definition.behavior().timeFactor()));
         devices = new SimulatedDevice[deviceNumbers.length];
+        prefetcher = new DevicePrefetcher(devices, context.network());
+        input = new InputBatch(context, devices, prefetcher);
         createDevices();
     }
 
@@ -100,7 +112,19 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
 
     @Override
     public boolean pollInput() {
-        return sockets.pollDatagrams(receiver);
+        boolean hasMore = sockets.pollDatagrams(input);
+        input.dispatchDatagrams();
+        return hasMore;
+    }
+
+    @Override
+    public void prefetchState(int[] slots, int count) {
+        prefetcher.prefetchDevices(slots, count);
+    }
+
+    @Override
+    public void flushOutput() {
+        context.network().flushDatagrams();
     }
 
     @Override
@@ -111,7 +135,14 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         if (outages != null) {
             outages.runNextTick();
         }
-        return context.wakeups().runNextTick(wakeupHandler);
+        dueSlots.clear();
+        int dueCount = context.wakeups().runNextTick(dueSlotCollector);
+        prefetchState(dueSlots.elements(), dueCount);
+        for (int index = 0; index < dueCount; index++) {
+            loop.updateTime();
+            devices[dueSlots.getInt(index)].wakeUp();
+        }
+        return dueCount;
     }
 
     public FleetProgress getProgress() {
@@ -262,19 +293,6 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         while (bootedCount < endSlot) {
             devices[bootedCount++].startDevice();
         }
-    }
-
-    private void receiveDatagram(ServerPort source, int socketIndex, byte[] array, int length) {
-        long slot = context.agents().readConnectionId(array, 0, length);
-        if (slot >= 0 && slot < devices.length) {
-            loop.updateTime();
-            context.network().receiveDatagram(devices[(int) slot], source, socketIndex, array, length);
-        }
-    }
-
-    private void wakeUpDevice(int slot) {
-        loop.updateTime();
-        devices[slot].wakeUp();
     }
 
     private void setOutage(int homeSlot, boolean isDown) {

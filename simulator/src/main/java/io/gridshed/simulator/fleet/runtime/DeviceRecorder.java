@@ -29,6 +29,16 @@ final class DeviceRecorder {
         this.deviceId = deviceId;
     }
 
+    /** Reads what {@link #logConfirmed} compares with. */
+    long prefetchConfirmation() {
+        return confirmed == null ? 0 : confirmed.index();
+    }
+
+    /** Reads the logged commands; see {@link DevicePrefetcher}. */
+    long prefetchCommands() {
+        return applied == null ? 0 : applied.command().index() + applied.state().expiresAtMillis();
+    }
+
     void logEvent(DeviceLogKind kind) {
         addRow(kind, null, 0);
     }

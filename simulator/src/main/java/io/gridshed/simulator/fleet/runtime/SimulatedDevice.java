@@ -26,6 +26,9 @@ final class SimulatedDevice extends DeviceHardware {
     final int slot;
 
     final HomeLink link;
+    /** The flush of {@link AccessNetwork} that sends the last datagram to have left the link. */
+    long pendingFlushNumber;
+
     private final DeviceCredentials credentials;
     private @Nullable DeviceAgent agent;
     private @Nullable MqttConnector mqttConnector;
@@ -52,6 +55,22 @@ final class SimulatedDevice extends DeviceHardware {
 
     boolean isLinkUp() {
         return isLinkUp;
+    }
+
+    /** Reads a field of each object that the device refers to; see {@link DevicePrefetcher}. */
+    long prefetchHardware() {
+        return clock.zeroMicros()
+                + link.getUplinkIdleMicros()
+                + recorder.prefetchCommands()
+                + readings.getUnacknowledgedCount()
+                + (long) (meter.getAppliance().getEnergyWattHours()
+                        + meter.getAppliance().getPowerWatts())
+                + (agent == null ? 0 : agent.getAppliedSequenceNumber().index());
+    }
+
+    /** Reads the agent's timers, which are spread over most of its objects. */
+    long prefetchAgent() {
+        return agent == null ? 0 : agent.getNextDeadlineMillis() + agent.getIntervalEndMillis();
     }
 
     /** Boots for the first time, as a device that has been metering since the origin. */

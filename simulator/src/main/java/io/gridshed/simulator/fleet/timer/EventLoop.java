@@ -3,6 +3,8 @@ package io.gridshed.simulator.fleet.timer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +22,16 @@ import org.HdrHistogram.Histogram;
  */
 public final class EventLoop {
     private static final int MAX_QUEUED_CALL_COUNT = 65_536;
-    /** While timers are behind, input is still polled this often, so that socket buffers do not overflow. */
-    private static final long MAX_POLL_INTERVAL_MICROS = 2000;
+    /** The longest turn of input, of tasks and of timers, so that none starves and socket buffers do not overflow. */
+    private static final long MAX_TURN_MICROS = 8000;
     /** While input or tasks are behind, the worker's timers still get a turn this often. */
     private static final long MAX_TIMER_PAUSE_MICROS = 50_000;
 
-    /** A wake-up costs as much as several exchanges, so a loop that is not behind lets a few ticks accumulate. */
-    private static final long EXTRA_SLEEP_MICROS = 3000;
+    /**
+     * The least time between two passes over input, tasks and timers, unless the loop is behind. A wake-up costs as much as
+     * several exchanges, and the more datagrams a pass sends, the more of them share a packet.
+     */
+    private static final long PASS_INTERVAL_MICROS = 8000;
 
     /**
      * Busy loops must not delay the proxies between the servers, or the servers' own control threads. They precede the
@@ -38,6 +43,12 @@ public final class EventLoop {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Histogram lagMicros = new Histogram(2);
     private final TaskWheel tasks;
+    private final IntArrayList prefetchKeys = new IntArrayList();
+    private final Worker worker;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     private long nowMicros = ReferenceClock.getMicros();
     private long nextTaskTick = nowMicros / 1000;
     private long nextTimerTick = nextTaskTick;
@@ -52,6 +63,12 @@ public final class EventLoop {
 
         /** Runs the timers of the next tick, and returns their number. */
         int runNextTick();
+
+        /** Loads the state that tasks with {@code keys[0..count)} are about to use. */
+        void prefetchState(int[] keys, int count);
+
+        /** Sends what the tasks have queued. */
+        void flushOutput();
     }
 
     private record Call<T>(Supplier<T> supplier, CompletableFuture<T> result, boolean isAwaited) {
@@ -68,16 +85,17 @@ public final class EventLoop {
         }
     }
 
-    public EventLoop() {
-        tasks = new TaskWheel(nextTaskTick);
+    public EventLoop(Worker worker) {
+        this.worker = worker;
+        tasks = new TaskWheel(nextTaskTick, this::prefetchTasks);
     }
 
-    public void startThread(String name, Worker worker) {
+    public void startThread(String name) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
                 while (Math.min(nextTaskTick, nextTimerTick) <= stopTick) {
-                    runIteration(worker);
+                    runIteration();
                 }
                 termination.complete(null);
             } catch (RuntimeException | Error e) {
@@ -178,39 +196,61 @@ public final class EventLoop {
         }
     }
 
-    private void runIteration(Worker worker) {
+    private void runIteration() {
         for (Call<?> call = calls.poll(); call != null; call = calls.poll()) {
             updateTime();
             call.run();
         }
         updateTime();
-        long pollMicros = nowMicros;
-        boolean hasMoreInput = worker.pollInput();
-        if (!hasMoreInput) {
-            inputDrainedMicros = pollMicros;
-        }
-        updateTime();
-        long pollDeadlineMicros = nowMicros + MAX_POLL_INTERVAL_MICROS;
-        while (nextTaskTick <= getNowMillis() && nowMicros < pollDeadlineMicros) {
+        long passMicros = nowMicros;
+        boolean hasMoreInput = drainInput();
+        long dueTick = getNowMillis();
+        long turnEndMicros = nowMicros + MAX_TURN_MICROS;
+        while (nextTaskTick <= dueTick && nowMicros < turnEndMicros) {
             recordLag(nextTaskTick++, tasks.runNextTick());
         }
-        boolean isBusy = hasMoreInput || nextTaskTick <= getNowMillis();
+        worker.flushOutput();
+        updateTime();
+        boolean isBusy = hasMoreInput || nextTaskTick <= dueTick;
         if (!isBusy || nowMicros - timersRunMicros >= MAX_TIMER_PAUSE_MICROS) {
-            runTimers(worker);
+            runTimers();
         }
-        if (!hasMoreInput) {
-            LockSupport.parkNanos(computeSleepMicros() * 1000);
+        if (!isBusy && nextTimerTick > dueTick) {
+            LockSupport.parkNanos((passMicros + PASS_INTERVAL_MICROS - nowMicros) * 1000);
         }
     }
 
-    private long computeSleepMicros() {
-        long untilNextTickMicros = Math.min(nextTaskTick, nextTimerTick) * 1000 - ReferenceClock.getMicros();
-        return untilNextTickMicros < -MAX_POLL_INTERVAL_MICROS ? 0 : untilNextTickMicros + EXTRA_SLEEP_MICROS;
+    /** Returns whether input is still waiting at the end of its turn. */
+    private boolean drainInput() {
+        long turnEndMicros = nowMicros + MAX_TURN_MICROS;
+        while (nowMicros < turnEndMicros) {
+            long pollMicros = nowMicros;
+            boolean hasMoreInput = worker.pollInput();
+            updateTime();
+            if (!hasMoreInput) {
+                inputDrainedMicros = pollMicros;
+                return false;
+            }
+        }
+        return true;
     }
 
-    private void runTimers(Worker worker) {
+    private void prefetchTasks(List<TaskWheel.Task> dueTasks) {
+        prefetchKeys.clear();
+        long sum = 0;
+        for (TaskWheel.Task task : dueTasks) {
+            sum += task.prefetchData();
+            if (task.prefetchKey != TaskWheel.Task.NO_PREFETCH_KEY) {
+                prefetchKeys.add(task.prefetchKey);
+            }
+        }
+        prefetchChecksum = sum;
+        worker.prefetchState(prefetchKeys.elements(), prefetchKeys.size());
+    }
+
+    private void runTimers() {
         timersRunMicros = nowMicros;
-        while (nextTimerTick <= getNowMillis() && nowMicros < timersRunMicros + MAX_POLL_INTERVAL_MICROS) {
+        while (nextTimerTick <= getNowMillis() && nowMicros < timersRunMicros + MAX_TURN_MICROS) {
             recordLag(nextTimerTick++, worker.runNextTick());
         }
     }

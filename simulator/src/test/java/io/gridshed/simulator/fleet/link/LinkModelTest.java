@@ -66,7 +66,7 @@ class LinkModelTest {
 
     @Test
     void keepsOneMappingPerDeviceAndEndpoint() {
-        var mappings = new RouterMappings(2, 4);
+        var mappings = new RouterMappings(2, 4, 4);
         int firstSocket = mappings.refreshMapping(0, 1, 1, 1000);
         int secondSocket = mappings.refreshMapping(0, 2, 1, 1000);
         assertThat(mappings.refreshMapping(0, 1, 1000, 5000)).isEqualTo(firstSocket);
@@ -82,7 +82,7 @@ class LinkModelTest {
 
     @Test
     void dropsDatagramsToThePortOfAnExpiredMapping() {
-        var mappings = new RouterMappings(1, 4);
+        var mappings = new RouterMappings(1, 4, 1);
         int oldSocket = mappings.refreshMapping(0, 1, 1, 1000);
         int newSocket = mappings.refreshMapping(0, 1, 1001, 31_001);
 

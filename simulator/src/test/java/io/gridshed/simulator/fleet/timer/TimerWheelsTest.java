@@ -36,7 +36,7 @@ class TimerWheelsTest {
 
     @Test
     void runsTasksByTickAndThenInSchedulingOrder() {
-        var wheel = new TaskWheel(100);
+        var wheel = new TaskWheel(100, _ -> {});
         List<String> runs = new ArrayList<>();
         long[] tick = {100};
         scheduleAction(wheel, 105 + 32_768, () -> runs.add("distant@" + tick[0]));
