@@ -77,12 +77,14 @@ public final class BenchCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         Scenario scenario = resolved.scenario();
         ClusterDirectory clusterDirectory = ScenarioRunner.prepareOutput(resolved, runDirectory);
-        SimulatorWarmUp.warmUpSimulator(resolved, Shard.WHOLE_FLEET, runDirectory, progress);
+        var warmUp = SimulatorWarmUp.startWarmUp(resolved, Shard.WHOLE_FLEET, runDirectory, progress);
         long heapBytes;
         try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);
                 var meter = new ServerMeter(clusterDirectory)) {
-            new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress)
-                    .recordHistory(runDirectory, () -> null);
+            new ScenarioRunner(scenario, deployment, Shard.WHOLE_FLEET, progress).recordHistory(runDirectory, () -> {
+                warmUp.awaitCompletion();
+                return null;
+            });
             heapBytes = meter.measureRegionHeapBytes();
         }
         Report report = RunResult.evaluateHistory(runDirectory, progress).report();

@@ -23,6 +23,6 @@ final class ReportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         RunResult result =
                 RunResult.evaluateHistory(directory, command.commandLine().getErr()::println);
-        return RunSummary.printSummary(result, command.commandLine().getOut());
+        return RunSummary.printReport(result, command.commandLine().getOut());
     }
 }

@@ -84,19 +84,21 @@ final class RunCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
         ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
-        SimulatorWarmUp.warmUpSimulator(resolved, shard, outputDirectory, progress);
+        var warmUp = SimulatorWarmUp.startWarmUp(resolved, shard, outputDirectory, progress);
         try (Deployment deployment = dataDirectory == null
                 ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
-            new ScenarioRunner(resolved.scenario(), deployment, shard, progress)
-                    .recordHistory(outputDirectory, this::getStartTime);
+            new ScenarioRunner(resolved.scenario(), deployment, shard, progress).recordHistory(outputDirectory, () -> {
+                warmUp.awaitCompletion();
+                return getStartTime();
+            });
         }
         if (shard.count() > 1) {
             progress.accept(
                     "Copy the output of all shards into one directory, and run 'gridshed scenario report' on it.");
             return ExitStatus.SUCCESS;
         }
-        return RunSummary.printSummary(
+        return RunSummary.printReport(
                 RunResult.evaluateHistory(outputDirectory, progress),
                 command.commandLine().getOut());
     }

@@ -2,6 +2,7 @@ package io.gridshed.cli.scenario;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.simulator.report.Report;
+import io.gridshed.simulator.report.ReportText;
 import io.gridshed.simulator.runner.RunResult;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -9,6 +10,13 @@ import java.util.Locale;
 /** Prints the main figures of a finished run. */
 final class RunSummary {
     private RunSummary() {}
+
+    /** Prints all figures and then the summary. Returns the run's exit status. */
+    static int printReport(RunResult result, PrintWriter output) {
+        output.println();
+        ReportText.formatReport(result.report()).forEach(output::println);
+        return printSummary(result, output);
+    }
 
     /** Returns the run's exit status. */
     static int printSummary(RunResult result, PrintWriter output) {

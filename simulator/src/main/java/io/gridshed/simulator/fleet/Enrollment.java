@@ -3,10 +3,13 @@ package io.gridshed.simulator.fleet;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.ImportReport;
@@ -20,8 +23,12 @@ import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.population.Feeder;
 import io.gridshed.simulator.fleet.population.Population;
 import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,11 +37,13 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Enrolls a population through the operator API, as a utility would. Repeating it changes nothing. */
 public final class Enrollment {
 
     private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final int LINES_PER_WRITE = 1000;
 
     private Enrollment() {}
 
@@ -85,19 +94,37 @@ public final class Enrollment {
     /** Writes the credentials of a shard's devices to a new file that only its owner can read, and returns it. */
     public static Path exportCredentials(Population population, Shard shard, OperatorClient client, Path workDirectory)
             throws IOException {
-        List<List<String>> batches = shard.equals(Shard.WHOLE_FLEET)
-                ? List.of(List.of())
-                : Lists.partition(
-                        population.listDeviceIds(device -> shard.containsHome(population.getHome(device))),
-                        Checks.MAX_ID_COUNT);
+        List<CredentialsRequest> requests = shard.equals(Shard.WHOLE_FLEET)
+                ? Lists.transform(client.getHealth().regions(), region -> new CredentialsRequest(region.region(), null))
+                : Lists.transform(
+                        Lists.partition(
+                                population.listDeviceIds(device -> shard.containsHome(population.getHome(device))),
+                                Checks.MAX_ID_COUNT),
+                        deviceIds -> new CredentialsRequest(null, deviceIds));
         Path file = Files.createTempFile(workDirectory, "device-credentials-", ".csv");
-        try (OutputStream output = Files.newOutputStream(file)) {
-            // FleetCredentials ignores each further batch's header, like any row that names no device of the fleet.
-            for (List<String> deviceIds : batches) {
-                client.exportCredentials(deviceIds, output);
-            }
+        try (Writer output = Files.newBufferedWriter(file)) {
+            // Shards already export at the same time as each other.
+            StreamSupport.stream(requests.spliterator(), shard.equals(Shard.WHOLE_FLEET))
+                    .forEach(request -> appendCredentials(client, request, output));
+        } catch (UncheckedIOException e) {
+            throw new IOException("Cannot export credentials to " + file + ": " + e.getMessage(), e);
         }
         return file;
+    }
+
+    /** FleetCredentials ignores each further response's header, like any row that names no device of the fleet. */
+    private static void appendCredentials(OperatorClient client, CredentialsRequest request, Writer output) {
+        ApiRequest export = ApiRequest.createRequest("POST", OperatorClient.CREDENTIAL_EXPORTS_PATH)
+                .withJson(request);
+        try (var body =
+                new BufferedReader(new InputStreamReader(client.openResponse(export), StandardCharsets.UTF_8))) {
+            for (var blocks = Iterators.partition(body.lines().iterator(), LINES_PER_WRITE); blocks.hasNext(); ) {
+                // One write is atomic, so the rows of concurrent responses do not interleave.
+                output.write(String.join("\n", blocks.next()) + "\n");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Writes the input of {@code device import}. */

@@ -1,12 +1,12 @@
 package io.gridshed.simulator.report;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.simulator.history.ReconnectRow;
 import io.gridshed.simulator.history.RecordedDevices;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** Measures how fast reconnected devices got their state and uploaded their buffers. */
@@ -20,8 +20,8 @@ final class BacklogReporter {
     /** For each step, the times of its reconnects and last acknowledgements. */
     private final Map<Long, DoubleSummaryStatistics> drainMicrosByStep = new HashMap<>();
 
-    /** For each step, the times at which its devices lost their links and finished. */
-    private final Map<Long, LongSummaryStatistics> activityMicrosByStep = new HashMap<>();
+    /** For each step, the times at which its devices had lost their links. */
+    private final Map<Long, Samples> linkDownSecondsByStep = new HashMap<>();
 
     private long readingCount;
     private int deviceCount;
@@ -49,16 +49,25 @@ final class BacklogReporter {
                 durableTimes.buildRecovery());
     }
 
+    /** A storm starts when its devices are disconnected. The earliest of them were in random outages before that. */
     void excludeStorms(IdlePeriods idlePeriods) {
-        activityMicrosByStep.values().forEach(times -> idlePeriods.addActivity(times.getMin(), times.getMax()));
+        drainMicrosByStep.forEach((stepMicros, times) -> {
+            Double startSeconds =
+                    requireNonNull(linkDownSecondsByStep.get(stepMicros)).getPercentile(5);
+            idlePeriods.addActivity(
+                    (long) (1e6 * requireNonNull(startSeconds)), Math.min((long) times.getMax(), runEndMicros));
+        });
     }
 
     void recordRow(ReconnectRow row) {
         int device = devices.getIndex(row.deviceId());
         connectTimes.addDevice(device, row.linkUpMicros(), row.currentStateMicros());
         durableTimes.addDevice(device, row.linkUpMicros(), row.drainedMicros());
-        var activity = activityMicrosByStep.computeIfAbsent(row.stepMicros(), _ -> new LongSummaryStatistics());
-        activity.accept(Math.min(row.linkUpMicros(), outages.findOutageStartMicros(device, row.linkUpMicros() - 1)));
+        long linkDownMicros =
+                Math.min(row.linkUpMicros(), outages.findOutageStartMicros(device, row.linkUpMicros() - 1));
+        linkDownSecondsByStep
+                .computeIfAbsent(row.stepMicros(), _ -> new Samples())
+                .addValue(linkDownMicros / 1e6);
         deviceCount++;
         readingCount += row.drainedMicros() == 0 ? 0 : row.backlogReadingCount();
         double currentStateMicros = toTimeOrInfinity(row.currentStateMicros());
@@ -72,7 +81,6 @@ final class BacklogReporter {
         var times = drainMicrosByStep.computeIfAbsent(row.stepMicros(), _ -> new DoubleSummaryStatistics());
         times.accept((double) row.linkUpMicros());
         times.accept(drainedMicros);
-        activity.accept(Math.min(finishedMicros, runEndMicros));
     }
 
     private static double toTimeOrInfinity(long micros) {

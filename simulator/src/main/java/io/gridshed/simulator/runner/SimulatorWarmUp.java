@@ -2,12 +2,16 @@ package io.gridshed.simulator.runner;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Futures;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
 /**
@@ -39,16 +43,37 @@ public final class SimulatorWarmUp {
                     - {at_s: 10, action: cancel_event, event_id: E2}
                     """));
 
-    private SimulatorWarmUp() {}
+    private final Future<Boolean> completion;
 
-    /** Does nothing for a small shard. Uses a subdirectory of {@code outputDirectory}, and deletes it on success. */
-    public static void warmUpSimulator(
-            ScenarioFiles.Resolved measured, Shard shard, Path outputDirectory, Consumer<String> progressListener)
-            throws IOException, InterruptedException {
+    private SimulatorWarmUp(Future<Boolean> completion) {
+        this.completion = completion;
+    }
+
+    /**
+     * Starts the warm-up in the background, so that it overlaps the start of the measured cluster and the enrollment. Does
+     * nothing for a small shard. Uses a subdirectory of {@code outputDirectory}, and deletes it on success.
+     */
+    public static SimulatorWarmUp startWarmUp(
+            ScenarioFiles.Resolved measured, Shard shard, Path outputDirectory, Consumer<String> progressListener) {
         if (measured.scenario().deviceCount() / shard.count() < MIN_DEVICE_COUNT) {
-            return;
+            return new SimulatorWarmUp(CompletableFuture.completedFuture(true));
         }
         progressListener.accept("Warming up the simulator on a temporary cluster");
+        var task = new FutureTask<>(() -> {
+            runScenario(measured, outputDirectory);
+            return true;
+        });
+        Thread.ofPlatform().name("warm-up").daemon().start(task);
+        return new SimulatorWarmUp(task);
+    }
+
+    /** Call it before time 0. */
+    public void awaitCompletion() {
+        var _ = Futures.getUnchecked(completion);
+    }
+
+    private static void runScenario(ScenarioFiles.Resolved measured, Path outputDirectory)
+            throws IOException, InterruptedException {
         ScenarioFiles.Resolved resolved = createScenario(measured);
         Path directory = outputDirectory.resolve("warm-up");
         ClusterDirectory cluster = ScenarioRunner.prepareOutput(resolved, directory);

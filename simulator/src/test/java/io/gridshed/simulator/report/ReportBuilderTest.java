@@ -259,6 +259,19 @@ class ReportBuilderTest {
     }
 
     @Test
+    void excludesAStormFromTheIdlePeriod() throws IOException {
+        try (var reconnects = history.createTable(HistoryTables.RECONNECTS, 0)) {
+            for (String id : listIds(0, 100)) {
+                addLinkRow(id.equals("d0") ? 10 : 200, id, LINK_DOWN);
+                addLinkRow(260, id, LINK_UP);
+                reconnects.addRow(new ReconnectRow(id, 1, toMicros(260), toMicros(261), 500, toMicros(300)));
+            }
+        }
+
+        assertThat(buildReport().idle()).isEqualTo(new Cost.Idle(5, 200, null, null, null, null));
+    }
+
+    @Test
     void separatesReachByLinkClass() throws IOException {
         addRequest("a", "submit_event", 30, "acknowledged", "");
         addRound("north", 1, 10, listIds(147, 152), List.of());
