@@ -1,73 +1,56 @@
 package io.gridshed.agent;
 
+import io.gridshed.agent.NodeLink.Cause;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.message.Confirmation;
+import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.NodeAddress;
-import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncReply;
-import io.gridshed.protocol.session.Challenge;
 import io.gridshed.protocol.session.DeviceEndpoint;
 import io.gridshed.protocol.session.DeviceSession;
 import io.gridshed.protocol.session.FromNode;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the exchanges of a device's CoAP sessions: handshakes, syncs, retransmission and backoff. */
+/** Sends the requests of a device's CoAP sessions when they are due, and takes replies and pushes. */
 final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
-    /** After this many failed attempts, a healthy standby becomes the primary. It costs one sync. */
-    private static final int PROMOTION_FAILURE_COUNT = 2;
-
-    /** After this many, the link closes its session and tries another node. */
-    private static final int MAX_FAILED_ATTEMPT_COUNT = 4;
-
-    /** Nodes answer requests last during a burst of commands, and early retransmissions would prolong the burst. */
-    private static final int ROUTINE_TIMEOUT_MILLIS = 3_000;
-
     private final DeviceCore core;
-    private final int connectionId;
+    private final RetryPolicy retries;
     private final NodeLinks links;
-    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private final KeepaliveSchedule keepalives;
-    private int nextHelloNumber;
-
-    /** Whether a redirect arrived after the last failure of a node, which shows that UDP works. */
-    private boolean isRedirected;
-
-    /** Whether the link has come up and no node has sent the current state since. */
-    private boolean isResuming;
+    private final Handshaker handshaker;
 
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
         this.core = core;
-        this.connectionId = connectionId;
-        this.links = new NodeLinks(core, nowMillis);
-        this.keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
-        // A CoAP stack could take the hellos of a rebooted device for duplicates if they restarted at 0.
-        this.nextHelloNumber = core.runtime.random.nextInt(DeviceEndpoint.MAX_HELLO_NUMBER);
+        retries = new RetryPolicy(core.shadow, nowMillis);
+        links = new NodeLinks(core, retries, nowMillis);
+        keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
+        handshaker = new Handshaker(core, links, connectionId);
+        retries.startBurst();
     }
 
     @Override
     public long getNextDeadlineMillis() {
         long deadlineMillis = Long.MAX_VALUE;
         for (int index = 0; index < links.getCount(); index++) {
-            deadlineMillis = Math.min(deadlineMillis, links.getLink(index).deadlineMillis);
+            deadlineMillis = Math.min(deadlineMillis, getDeadlineMillis(links.getLink(index)));
         }
         return deadlineMillis;
     }
 
     @Override
     public boolean isConnected() {
-        return links.getPrimary().isHealthy();
+        return links.isConnected();
     }
 
-    /** Returns whether every link has given up on a node since its last reply. */
     boolean hasFailedEverywhere() {
-        for (int index = 0; index < links.getCount(); index++) {
-            if (links.getLink(index).failedNodeCount == 0 || isRedirected) {
-                return false;
-            }
-        }
-        return true;
+        return links.hasFailedEverywhere();
+    }
+
+    @Override
+    public RetryPolicy getRetryPolicy() {
+        return retries;
     }
 
     @Override
@@ -81,44 +64,31 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         return core.credentials.key();
     }
 
+    @SuppressWarnings("ReferenceEquality") // Session numbers repeat; the object is the session's identity.
     long findRequestSentMillis(FromNode.SyncResponse response) {
-        NodeLink link = findLink(response.sessionNumber(), response.session());
-        return link == null ? DeviceAgent.NOT_OUTSTANDING : link.findSentMillis(response.requestNumber());
+        NodeLink link = links.findLink(response.sessionNumber());
+        return link == null || link.session != response.session()
+                ? DeviceAgent.NOT_OUTSTANDING
+                : link.findSentMillis(response.requestNumber());
     }
 
     /** The sessions are kept, so that it takes one round trip. */
     @Override
     public void restartExchanges(long nowMillis) {
-        for (int index = 0; index < links.getCount(); index++) {
-            NodeLink link = links.getLink(index);
-            link.clearFailures();
-            link.scheduleExchange(nowMillis);
-        }
+        links.restartExchanges(nowMillis);
         keepalives.resetInterval(nowMillis);
-        roundTrip.clearSamples();
-        isResuming = true;
+        retries.startBurst();
     }
 
     @Override
     public void reportStatus(long nowMillis) {
-        links.getPrimary().scheduleExchange(nowMillis);
+        links.reportStatus(nowMillis);
+        retries.startBurst();
     }
 
     @Override
     public void requestSync(long nowMillis) {
-        if (!links.getPrimary().isAwaitingReply()) {
-            reportStatus(nowMillis);
-        }
-    }
-
-    /** Heartbeats do not reveal a failed primary, so the upload counts as a failed attempt. */
-    @Override
-    public void reportUploadTimeout(long nowMillis) {
-        NodeLink primary = links.getPrimary();
-        if (!primary.isAwaitingReply() && primary.failedAttemptCount == 0) {
-            primary.failedAttemptCount = 1;
-            primary.scheduleExchange(nowMillis);
-        }
+        links.requestSync(nowMillis);
     }
 
     @Override
@@ -143,16 +113,13 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         int index = 0;
         while (index < links.getCount()) {
             NodeLink link = links.getLink(index);
-            if (link.deadlineMillis > nowMillis) {
+            if (getDeadlineMillis(link) > nowMillis) {
                 index++;
                 continue;
             }
             if (link.isAwaitingReply()) {
-                recordFailure(link, nowMillis);
-            } else if (link.probeDelayMillis > 0) {
-                keepalives.recordProbeFailure();
-            }
-            if (links.findLink(link.sessionNumber) != null) {
+                links.recordTimeout(link, nowMillis);
+            } else {
                 sendAttempt(link, nowMillis);
             }
             index = 0;
@@ -168,30 +135,50 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             dispatchMessage(link, message, nowMillis);
         }
         if (needsConfirmation) {
-            NodeLink confirmingLink = link == null ? links.getPrimary() : link;
-            confirmingLink.clearFailures();
-            confirmingLink.isKeepaliveScheduled = false;
-            confirmingLink.scheduleExchange(nowMillis);
+            if (link != null) {
+                links.promoteLink(link);
+            }
+            links.reportStatus(nowMillis);
+            retries.refillTokens();
         }
     }
 
     private void dispatchMessage(NodeLink link, FromNode message, long nowMillis) {
         switch (message) {
-            case FromNode.HelloReply reply -> receiveChallenge(link, reply, nowMillis);
-            case FromNode.UnknownDevice rejection -> {
-                if (isOutstandingHello(link, rejection.helloNumber())) {
-                    link.failedAttemptCount = MAX_FAILED_ATTEMPT_COUNT - 1;
-                }
-            }
-            case FromNode.NoSession rejection -> receiveNoSession(link, rejection, nowMillis);
+            case FromNode.HelloReply reply -> handshaker.receiveChallenge(link, reply, nowMillis);
+            case FromNode.NoSession rejection -> handshaker.receiveNoSession(link, rejection, nowMillis);
+            // The hello times out, and the device tries other nodes.
+            case FromNode.UnknownDevice _ -> {}
             case FromNode.SyncResponse response -> receiveSyncReply(link, response, nowMillis);
-            case FromNode.UploadResponse response -> core.uploader.receiveReply(response.reply(), nowMillis);
+            case FromNode.UploadResponse response -> {
+                core.uploader.receiveReply(response.reply(), nowMillis);
+                endBurstIfCaughtUp();
+            }
             case FromNode.Push push -> receivePush(link, push, nowMillis);
         }
     }
 
+    /** A standby waits until the primary has answered. A repetition waits for a token, or for its keepalive's turn. */
+    private long getDeadlineMillis(NodeLink link) {
+        if (link.cause == Cause.KEEPALIVE || link.isAwaitingReply()) {
+            return link.deadlineMillis;
+        }
+        boolean isPrimary = links.isPrimary(link);
+        if (!isPrimary && !links.isConnected()) {
+            return Long.MAX_VALUE;
+        }
+        return link.cause == Cause.FAILURE
+                ? Math.clamp(
+                        retries.getRepeatMillis(isPrimary),
+                        link.deadlineMillis,
+                        scheduleKeepalive(link, link.deadlineMillis))
+                : link.deadlineMillis;
+    }
+
     private void sendAttempt(NodeLink link, long nowMillis) {
-        AgentRuntime runtime = core.runtime;
+        if (link.probeDelayMillis > 0) {
+            keepalives.recordProbeFailure();
+        }
         if (link.session != null && link.session.isExhausted()) {
             links.resetSession(link, nowMillis);
         }
@@ -200,157 +187,62 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             sendHeartbeat(link, session, nowMillis);
             return;
         }
-        if (session == null) {
-            nextHelloNumber = (nextHelloNumber + 1) % DeviceEndpoint.MAX_HELLO_NUMBER;
-            DeviceEndpoint.writeHello(
-                    core.credentials.deviceId(),
-                    connectionId,
-                    link.sessionNumber,
-                    nextHelloNumber,
-                    links.isPrimary(link) && selectRetryPolicy(link) != RetryPolicy.ROUTINE,
-                    /* requestsToken= */ core.shadow.holdsCurtailment(),
-                    runtime.output);
-            link.recordAttempt(nextHelloNumber, nowMillis);
+        NodeAddress candidateNode = null;
+        if (link.cause == Cause.FAILURE) {
+            retries.takeToken(nowMillis);
+            candidateNode = links.selectCandidate(link);
+        }
+        if (candidateNode != null) {
+            link.candidateHelloNumber = handshaker.sendHello(link, candidateNode);
+            link.awaitReply();
+        } else if (session == null) {
+            link.recordAttempt(handshaker.sendHello(link, link.node), nowMillis);
         } else {
-            boolean isPrimary = links.isPrimary(link);
             link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
-            var request = core.createSyncRequest(
-                    isPrimary,
-                    /* isHeartbeat= */ false,
-                    roundTrip.getSmoothedMillis(),
-                    link.probeDelayMillis,
-                    nowMillis);
-            link.recordAttempt(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
+            link.recordAttempt(sendSync(link, session, /* isHeartbeat= */ false, nowMillis), nowMillis);
         }
-        link.deadlineMillis = nowMillis + computeBackoffMillis(link);
-        if (link.isKeepaliveScheduled) {
-            link.remainingHeartbeatCount = runtime.settings.heartbeatCount();
+        if (link.cause == Cause.KEEPALIVE) {
+            link.remainingHeartbeatCount = core.runtime.settings.heartbeatCount();
+            link.deadlineMillis = nowMillis + Limits.REQUEST_LIFETIME_MILLIS;
+        } else {
+            link.deadlineMillis = nowMillis + links.drawTimeoutMillis();
         }
-        link.isKeepaliveScheduled = false;
-        sendOutput(link, session == null ? MessageKind.HELLO : MessageKind.SYNC);
+    }
+
+    /** Returns the request number. */
+    private int sendSync(NodeLink link, DeviceSession session, boolean isHeartbeat, long nowMillis) {
+        boolean isPrimary = links.isPrimary(link);
+        link.hasPrimaryAttempts = isPrimary;
+        var request = core.createSyncRequest(
+                isPrimary, isHeartbeat, retries.roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+        int requestNumber = core.runtime.endpoint.writeSync(session, request, core.runtime.output);
+        sendOutput(link, MessageKind.SYNC);
+        return requestNumber;
     }
 
     /** A curtailed device needs proof that it is current, and a backlog needs credit. Only a primary's reply has them. */
     private boolean canSendHeartbeat(NodeLink link) {
         // A single session must notice the failure of its node at the next keepalive.
-        if (!link.isKeepaliveScheduled
+        if (link.cause != Cause.KEEPALIVE
                 || link.remainingHeartbeatCount == 0
                 || link.probeDelayMillis > 0
                 || links.getCount() == 1) {
             return false;
         }
         return links.isPrimary(link)
-                ? !core.shadow.holdsCurtailment() && !core.uploader.hasBacklog()
+                ? !core.shadow.holdsCurtailment() && !core.uploader.needsCredit()
                 : keepalives.getProbeDelayMillis() == 0;
     }
 
     /** An upload refreshes the router's mapping too, so it replaces a heartbeat. The standby reports the status. */
     private void sendHeartbeat(NodeLink link, DeviceSession session, long nowMillis) {
-        boolean isPrimary = links.isPrimary(link);
         link.remainingHeartbeatCount--;
-        link.deadlineMillis = keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis);
-        boolean hasUploaded = isPrimary && core.uploader.startCurrentUpload(nowMillis, this);
+        link.deadlineMillis = scheduleKeepalive(link, nowMillis);
+        boolean hasUploaded = links.isPrimary(link) && core.uploader.startCurrentUpload(nowMillis, this);
         // The upload may have taken the session's last request number.
         link.wasKeepaliveSkipped = hasUploaded && (!link.wasKeepaliveSkipped || session.isExhausted());
         if (!link.wasKeepaliveSkipped) {
-            AgentRuntime runtime = core.runtime;
-            var request = core.createSyncRequest(
-                    isPrimary, /* isHeartbeat= */ true, roundTrip.getSmoothedMillis(), 0, nowMillis);
-            link.recordHeartbeat(runtime.endpoint.writeSync(session, request, runtime.output), nowMillis);
-            sendOutput(link, MessageKind.SYNC);
-        }
-    }
-
-    /** A healthy link shows that the network works, so that the failures of other nodes call for no backoff. */
-    private long computeBackoffMillis(NodeLink link) {
-        RetryPolicy policy = selectRetryPolicy(link);
-        int firstTimeoutMillis = roundTrip.getTimeoutMillis();
-        if (!policy.isPrompt) {
-            int routineMillis = Math.min(ROUTINE_TIMEOUT_MILLIS, core.runtime.settings.keepaliveMillis() / 8);
-            firstTimeoutMillis = Math.max(firstTimeoutMillis, routineMillis);
-        }
-        int failureCount = link.failedAttemptCount + (links.hasHealthyLink() ? 0 : 2 * link.failedNodeCount);
-        long timeoutMillis = policy.computeTimeoutMillis(firstTimeoutMillis, failureCount);
-        if (links.isPrimary(link) && core.shadow.holdsCurtailment()) {
-            // A curtailed device that is also catching up starts sooner, and keeps this limit.
-            timeoutMillis = Math.min(timeoutMillis, RetryPolicy.CURTAILED.maxTimeoutMillis);
-        }
-        return core.runtime.addJitter(timeoutMillis);
-    }
-
-    /** A returning device retries promptly at its standby too, which treats it as offline until it has heard from it. */
-    private RetryPolicy selectRetryPolicy(NodeLink link) {
-        if (isCatchingUp()) {
-            return RetryPolicy.CATCHING_UP;
-        }
-        if (roundTrip.getSmoothedMillis() == 0 || (links.getCount() == 1 && !link.isKeepaliveScheduled)) {
-            return RetryPolicy.PROMPT;
-        }
-        if (core.shadow.hasUnconfirmedToken()) {
-            return RetryPolicy.CURTAILED;
-        }
-        if (!links.isPrimary(link)) {
-            return RetryPolicy.STANDBY;
-        }
-        return core.shadow.holdsCurtailment() ? RetryPolicy.CURTAILED : RetryPolicy.ROUTINE;
-    }
-
-    /** Returns whether the device still lacks its state or has a backlog, after its link has come up. */
-    private boolean isCatchingUp() {
-        return isResuming || core.uploader.hasBacklog() || core.uploader.isDraining();
-    }
-
-    private void recordFailure(NodeLink link, long nowMillis) {
-        link.failedAttemptCount++;
-        promoteStandbyIfDue(nowMillis);
-        if (link.failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
-            isRedirected = false;
-            links.replaceFailedNode(link, nowMillis);
-        }
-    }
-
-    /** A device that is catching up has no evidence that its primary is alive, so one failure is enough. */
-    private void promoteStandbyIfDue(long nowMillis) {
-        NodeLink primary = links.getPrimary();
-        if (primary.failedAttemptCount >= (isCatchingUp() ? 1 : PROMOTION_FAILURE_COUNT)) {
-            links.promoteStandby(primary, nowMillis);
-        }
-    }
-
-    private void receiveChallenge(NodeLink link, FromNode.HelloReply reply, long nowMillis) {
-        if (isOutstandingHello(link, reply.helloNumber())) {
-            openSession(link, reply.challenge());
-            link.scheduleExchange(nowMillis);
-        }
-    }
-
-    private void openSession(NodeLink link, Challenge challenge) {
-        AgentRuntime runtime = core.runtime;
-        link.session = runtime.endpoint.openSession(
-                core.credentials.key(), challenge, connectionId, link.sessionNumber, runtime.random.nextLong());
-    }
-
-    private void receiveNoSession(NodeLink link, FromNode.NoSession rejection, long nowMillis) {
-        DeviceSession session = link.session;
-        boolean isOutstanding = link.findSentMillis(rejection.requestNumber()) != DeviceAgent.NOT_OUTSTANDING
-                || (links.isPrimary(link) && core.uploader.hasPendingUpload());
-        if (session == null || !isOutstanding) {
-            return;
-        }
-        links.resetSession(link, nowMillis);
-        if (rejection.challenge() != null) {
-            openSession(link, rejection.challenge());
-        }
-        // An established session ends when its node restarts. A new one that is refused means a wrong key.
-        if (!session.isEstablished()) {
-            recordFailure(link, nowMillis);
-            link.scheduleExchange(nowMillis + computeBackoffMillis(link));
-            return;
-        }
-        if (!links.isPrimary(link)) {
-            // The whole cell may have restarted. The primaries' handshakes then precede those of the standbys.
-            link.scheduleExchange(nowMillis + core.runtime.addJitter(core.runtime.settings.keepaliveMillis() / 2));
-            requestSync(nowMillis);
+            link.recordHeartbeat(sendSync(link, session, /* isHeartbeat= */ true, nowMillis), nowMillis);
         }
     }
 
@@ -363,53 +255,46 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         switch (response.reply()) {
             case SyncReply.Current current -> {
                 completeExchange(link, sentMillis, nowMillis);
-                boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
-                if (links.isPrimary(link)) {
-                    isResuming = false;
-                    core.uploader.grantCredit(current.uploadCredit(), nowMillis);
-                }
-                promoteStandbyIfDue(nowMillis);
-                links.reviewNodes(nowMillis);
-                if (needsSync) {
-                    reportStatus(nowMillis);
-                }
+                applyCurrentState(link, current, sentMillis, nowMillis);
             }
-            case SyncReply.KeepaliveAck _ -> {
-                completeExchange(link, sentMillis, nowMillis);
-                promoteStandbyIfDue(nowMillis);
-            }
-            case SyncReply.Redirect redirect -> followRedirect(link, redirect.nodeList(), nowMillis);
-            case SyncReply.Unavailable unavailable -> {
-                links.promoteStandby(link, nowMillis);
-                NodeAddress refusingNode = link.node;
-                recordFailure(link, nowMillis);
-                if (link.node.equals(refusingNode)) {
-                    long retryMillis = core.runtime.addJitter(unavailable.retryAfterMillis());
-                    link.scheduleExchange(nowMillis + Math.max(retryMillis, computeBackoffMillis(link)));
-                }
-            }
+            case SyncReply.KeepaliveAck _ -> completeExchange(link, sentMillis, nowMillis);
+            case SyncReply.Redirect redirect -> links.followRedirect(link, redirect.nodeList(), nowMillis);
+            case SyncReply.Unavailable unavailable ->
+                links.recordRefusal(link, unavailable.retryAfterMillis(), nowMillis);
         }
     }
 
     private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
-        roundTrip.addSample(nowMillis - sentMillis);
-        core.shadow.markTokenConfirmed();
-        link.clearFailures();
+        retries.roundTrip.addSample(nowMillis - sentMillis);
         int probeDelayMillis = link.probeDelayMillis;
-        link.scheduleExchange(
-                probeDelayMillis > 0
-                        ? nowMillis + probeDelayMillis + KeepaliveSchedule.MARGIN_MILLIS
-                        : keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis));
-        link.probeDelayMillis = probeDelayMillis;
-        link.isKeepaliveScheduled = true;
+        if (links.recordReply(link, nowMillis)) {
+            link.scheduleExchange(
+                    probeDelayMillis > 0
+                            ? nowMillis + probeDelayMillis + KeepaliveSchedule.MARGIN_MILLIS
+                            : scheduleKeepalive(link, nowMillis));
+            link.probeDelayMillis = probeDelayMillis;
+            link.cause = Cause.KEEPALIVE;
+        }
     }
 
-    /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */
-    private void followRedirect(NodeLink link, NodeList nodeList, long nowMillis) {
-        long startMillis = link.failedNodeCount == 0 ? nowMillis : nowMillis + computeBackoffMillis(link);
-        isRedirected = true;
-        core.setNodeList(nodeList);
-        links.replaceAllNodes(link.failedNodeCount + 1, startMillis);
+    private void applyCurrentState(NodeLink link, SyncReply.Current current, long sentMillis, long nowMillis) {
+        retries.setGrantedInterval(current.requestIntervalMillis());
+        boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
+        if (links.isPrimary(link)) {
+            core.shadow.markTokenConfirmed();
+            core.uploader.grantCredit(current.uploadCredit(), nowMillis);
+        }
+        links.reviewNodes(nowMillis);
+        if (needsSync) {
+            links.reportStatus(nowMillis);
+        }
+        endBurstIfCaughtUp();
+    }
+
+    private void endBurstIfCaughtUp() {
+        if (links.getPrimary().isIdle() && !core.uploader.isDraining()) {
+            retries.endBurst();
+        }
     }
 
     private void receivePush(NodeLink link, FromNode.Push push, long nowMillis) {
@@ -422,24 +307,18 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         sendOutput(link, MessageKind.CONFIRMATION);
         if (link.probeDelayMillis > 0 && !link.isAwaitingReply()) {
             // An earlier push ends the probe without a result, because its confirmation refreshes the mapping.
-            if (nowMillis - link.getLastSentMillis() >= link.probeDelayMillis - KeepaliveSchedule.MARGIN_MILLIS / 5) {
+            if (link.deadlineMillis - nowMillis <= KeepaliveSchedule.MARGIN_MILLIS * 6 / 5) {
                 keepalives.recordProbeSuccess(link.probeDelayMillis);
             }
-            link.scheduleExchange(keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis));
+            link.scheduleExchange(scheduleKeepalive(link, nowMillis));
         }
         if (needsSync) {
             requestSync(nowMillis);
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // Session numbers repeat; the object is the session's identity.
-    private @Nullable NodeLink findLink(int sessionNumber, DeviceSession session) {
-        NodeLink link = links.findLink(sessionNumber);
-        return link != null && link.session == session ? link : null;
-    }
-
-    private static boolean isOutstandingHello(NodeLink link, int helloNumber) {
-        return link.session == null && link.findSentMillis(helloNumber) != DeviceAgent.NOT_OUTSTANDING;
+    private long scheduleKeepalive(NodeLink link, long nowMillis) {
+        return keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis);
     }
 
     private void sendOutput(NodeLink link, MessageKind kind) {

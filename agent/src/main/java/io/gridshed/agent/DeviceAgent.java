@@ -75,7 +75,7 @@ public final class DeviceAgent {
         if (!isLinkUp) {
             return deadlineMillis;
         }
-        deadlineMillis = Math.min(deadlineMillis, core.uploader.getNextDeadlineMillis());
+        deadlineMillis = Math.min(deadlineMillis, core.uploader.getNextDeadlineMillis(getActiveTransport()));
         deadlineMillis = Math.min(deadlineMillis, getActiveTransport().getNextDeadlineMillis());
         return usesCoap ? Math.min(deadlineMillis, coap.getNextDeadlineMillis()) : deadlineMillis;
     }

@@ -2,54 +2,58 @@ package io.gridshed.agent;
 
 /** The one outstanding request of a device to a node, with its attempts and the failures before it. */
 class Exchange {
-    private static final int NO_ATTEMPT = -1;
+    /** A reply to any of this many attempts is accepted, so that a spurious timeout delays nothing. */
+    private static final int REMEMBERED_ATTEMPT_COUNT = 4;
 
-    /** When the next attempt is sent: a keepalive, or the retransmission of an outstanding attempt. */
+    /** When the outstanding attempt times out or, without one, when the next is due. */
     long deadlineMillis;
 
     /** Consecutive timeouts and refusals at this node. */
     int failedAttemptCount;
 
-    /** Consecutive nodes that the device has given up on. */
+    /** The other nodes that the device has tried since the last reply. */
     int failedNodeCount;
 
-    // The reply to the attempt before the last is still accepted, so that a spurious timeout delays nothing.
-    private int lastNumber = NO_ATTEMPT;
-    private int previousNumber = NO_ATTEMPT;
-    private long lastSentMillis;
-    private long previousSentMillis;
+    /** A ring buffer of pairs: an attempt's number, and the time at which it was sent. */
+    private final long[] attempts = new long[2 * REMEMBERED_ATTEMPT_COUNT];
 
-    private boolean isReplyOptional;
+    private int attemptCount;
+    private boolean isAwaitingReply;
 
+    /** Returns whether {@link #deadlineMillis} is a timeout. */
     boolean isAwaitingReply() {
-        return lastNumber != NO_ATTEMPT && !isReplyOptional;
+        return isAwaitingReply;
     }
 
-    /** Records a request that has no timeout. A reply to it is accepted until the next but one request. */
+    /** Records a request that has no timeout, but may be answered. */
     void recordHeartbeat(int number, long nowMillis) {
         recordAttempt(number, nowMillis);
-        isReplyOptional = true;
+        isAwaitingReply = false;
     }
 
-    /** {@code number} is not negative. */
     void recordAttempt(int number, long nowMillis) {
-        previousNumber = lastNumber;
-        previousSentMillis = lastSentMillis;
-        lastNumber = number;
-        lastSentMillis = nowMillis;
-        isReplyOptional = false;
+        int offset = 2 * (attemptCount++ % REMEMBERED_ATTEMPT_COUNT);
+        attempts[offset] = number;
+        attempts[offset + 1] = nowMillis;
+        awaitReply();
+    }
+
+    void awaitReply() {
+        isAwaitingReply = true;
     }
 
     /** Returns when the outstanding attempt with this number was sent, or {@link DeviceAgent#NOT_OUTSTANDING}. */
     long findSentMillis(int number) {
-        if (number < 0 || (number != lastNumber && number != previousNumber)) {
-            return DeviceAgent.NOT_OUTSTANDING;
+        for (int index = 0; index < Math.min(attemptCount, REMEMBERED_ATTEMPT_COUNT); index++) {
+            if (attempts[2 * index] == number) {
+                return attempts[2 * index + 1];
+            }
         }
-        return number == lastNumber ? lastSentMillis : previousSentMillis;
+        return DeviceAgent.NOT_OUTSTANDING;
     }
 
-    long getLastSentMillis() {
-        return lastSentMillis;
+    boolean isOutstanding(int number) {
+        return findSentMillis(number) != DeviceAgent.NOT_OUTSTANDING;
     }
 
     void clearFailures() {
@@ -57,10 +61,15 @@ class Exchange {
         failedNodeCount = 0;
     }
 
+    /** Schedules another attempt. Replies to the earlier ones are still accepted. */
+    void scheduleAttempt(long startMillis) {
+        isAwaitingReply = false;
+        deadlineMillis = startMillis;
+    }
+
     /** Ends the exchange, so that no further reply to it is accepted, and schedules the next. */
     void scheduleExchange(long startMillis) {
-        lastNumber = NO_ATTEMPT;
-        previousNumber = NO_ATTEMPT;
-        deadlineMillis = startMillis;
+        attemptCount = 0;
+        scheduleAttempt(startMillis);
     }
 }

@@ -36,7 +36,7 @@ final class MqttConnection implements Transport {
     private final MqttClient client;
     private final MqttBinding binding;
     private final KeepaliveSchedule keepalives;
-    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+    private final RetryPolicy retries;
     private final Exchange exchange = new Exchange();
     private State state = State.STOPPED;
     private boolean hasCurrentState;
@@ -47,6 +47,7 @@ final class MqttConnection implements Transport {
         this.core = core;
         this.client = client;
         this.binding = new MqttBinding(core.credentials.deviceId());
+        this.retries = new RetryPolicy(core.shadow, nowMillis);
         this.keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
         // The reply to a request from before a reboot may arrive on the new connection, and must not match.
         this.nextRequestId = core.runtime.random.nextInt(Integer.MAX_VALUE);
@@ -65,6 +66,11 @@ final class MqttConnection implements Transport {
     @Override
     public boolean isConnected() {
         return hasCurrentState && exchange.failedAttemptCount == 0;
+    }
+
+    @Override
+    public RetryPolicy getRetryPolicy() {
+        return retries;
     }
 
     @Override
@@ -120,7 +126,7 @@ final class MqttConnection implements Transport {
             exchange.recordAttempt(nextRequestId, nowMillis);
             exchange.deadlineMillis = nowMillis + SYNC_TIMEOUT_MILLIS;
             var request = core.createSyncRequest(
-                    /* isPrimary= */ true, /* isHeartbeat= */ false, roundTrip.getSmoothedMillis(), 0, nowMillis);
+                    /* isPrimary= */ true, /* isHeartbeat= */ false, retries.roundTrip.getSmoothedMillis(), 0, nowMillis);
             publishMessage(MessageKind.SYNC, new Uplink.Sync(nextRequestId, request));
         }
     }
@@ -180,7 +186,7 @@ final class MqttConnection implements Transport {
         }
         switch (response.reply()) {
             case SyncReply.Current current -> {
-                roundTrip.addSample(nowMillis - sentMillis);
+                retries.roundTrip.addSample(nowMillis - sentMillis);
                 hasCurrentState = true;
                 exchange.clearFailures();
                 boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);

@@ -6,18 +6,35 @@ import org.jspecify.annotations.Nullable;
 
 /** A device's CoAP session with one node. Its outstanding request is a hello or a sync. */
 final class NodeLink extends Exchange {
+    /** The reason for the scheduled or outstanding attempt. */
+    enum Cause {
+        /** The device has a status to report, or a reply has asked for a next step. */
+        EVENT,
+        /** It is the session's turn. Nothing waits for the reply. */
+        KEEPALIVE,
+        /** An attempt has timed out or was refused. This one needs a token. */
+        FAILURE
+    }
+
     NodeAddress node;
     int sessionNumber;
+    Cause cause = Cause.EVENT;
 
     /** Null until the node's challenge arrives. */
     @Nullable
     DeviceSession session;
 
+    /** The node that replaces {@link #node} if it answers the hello with {@link #candidateHelloNumber}. */
+    @Nullable
+    NodeAddress candidateNode;
+
+    int candidateHelloNumber;
+
+    /** Whether every outstanding sync names the node as the primary and carries the present status. */
+    boolean hasPrimaryAttempts;
+
     /** The probe that the last sync asked for, or 0. */
     int probeDelayMillis;
-
-    /** Whether the scheduled attempt is a routine keepalive, for whose reply nothing waits. */
-    boolean isKeepaliveScheduled;
 
     /** The keepalives that may still be heartbeats before one must be answered. */
     int remainingHeartbeatCount;
@@ -30,15 +47,31 @@ final class NodeLink extends Exchange {
         this.remainingHeartbeatCount = remainingHeartbeatCount;
     }
 
-    /** Returns whether the last exchange succeeded, so that the link can take over as the primary. */
+    /** Returns whether the last exchange succeeded. */
     boolean isHealthy() {
         return session != null && session.isEstablished() && failedAttemptCount == 0 && failedNodeCount == 0;
     }
 
+    /** Returns whether the link only waits for its next keepalive. */
+    boolean isIdle() {
+        return cause == Cause.KEEPALIVE && !isAwaitingReply();
+    }
+
     @Override
-    void scheduleExchange(long startMillis) {
-        super.scheduleExchange(startMillis);
+    void scheduleAttempt(long startMillis) {
+        super.scheduleAttempt(startMillis);
         probeDelayMillis = 0;
-        isKeepaliveScheduled = false;
+        cause = Cause.EVENT;
+    }
+
+    void scheduleRepetition(long startMillis) {
+        scheduleAttempt(startMillis);
+        cause = Cause.FAILURE;
+    }
+
+    @Override
+    void clearFailures() {
+        super.clearFailures();
+        candidateNode = null;
     }
 }

@@ -1,8 +1,11 @@
 package io.gridshed.agent;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.util.Arrays;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class NodeLinks {
     private static final long REBALANCE_INTERVAL_MILLIS = 300_000;
 
+    /** One in this many failed attempts of a link is followed by a hello to another node. */
+    private static final int CANDIDATE_PERIOD = 3;
+
     private final DeviceCore core;
+    private final RetryPolicy retries;
     private NodeLink[] links = new NodeLink[0];
-    private int assignedVersion;
+    private NodeList nodeList;
     private int lastSessionNumber;
     private long rebalanceMillis;
 
-    NodeLinks(DeviceCore core, long nowMillis) {
+    /** Timeouts and refusals on all links since the last reply or challenge. */
+    private int failureCount;
+
+    /** Whether the primary has failed or the network link has come up, and no node has answered a sync since. */
+    private boolean isResuming;
+
+    NodeLinks(DeviceCore core, RetryPolicy retries, long nowMillis) {
         this.core = core;
+        this.retries = retries;
+        nodeList = core.getNodeList();
         lastSessionNumber = core.runtime.random.nextInt(256);
         rebalanceMillis =
                 nowMillis + REBALANCE_INTERVAL_MILLIS + core.runtime.random.nextLong(REBALANCE_INTERVAL_MILLIS);
@@ -60,13 +75,19 @@ final class NodeLinks {
         return null;
     }
 
-    boolean hasHealthyLink() {
+    /** Returns whether the last exchange with the primary succeeded. */
+    boolean isConnected() {
+        return !isResuming && links[0].isHealthy();
+    }
+
+    /** Returns whether every link has failed often enough to look for another node. */
+    boolean hasFailedEverywhere() {
         for (NodeLink link : links) {
-            if (link.isHealthy()) {
-                return true;
+            if (link.failedAttemptCount < CANDIDATE_PERIOD) {
+                return false;
             }
         }
-        return false;
+        return true;
     }
 
     /** Discards the link's session, and starts a handshake at {@code startMillis}. */
@@ -79,34 +100,138 @@ final class NodeLinks {
         link.scheduleExchange(startMillis);
     }
 
-    /** If {@code failing} is the primary and a standby is healthy, exchanges their roles. */
-    void promoteStandby(NodeLink failing, long nowMillis) {
-        for (int index = 1; index < links.length && isPrimary(failing); index++) {
-            if (links[index].isHealthy()) {
-                swapWithPrimary(index, nowMillis);
+    /** Syncs with every node, in rendezvous order, because the network link has come up. */
+    void restartExchanges(long nowMillis) {
+        if (isStandbyPreferred()) {
+            promoteLink(links[1]);
+        }
+        for (NodeLink link : links) {
+            link.clearFailures();
+            link.scheduleAttempt(nowMillis);
+        }
+        failureCount = 0;
+        isResuming = true;
+    }
+
+    /** Syncs with the primary. No reply to an earlier sync, whose status is outdated, ends that exchange. */
+    void reportStatus(long nowMillis) {
+        for (NodeLink link : links) {
+            link.hasPrimaryAttempts = false;
+        }
+        links[0].scheduleExchange(nowMillis);
+    }
+
+    /** Syncs with the primary unless an exchange is in progress. */
+    void requestSync(long nowMillis) {
+        if (links[0].isIdle()) {
+            links[0].scheduleExchange(nowMillis);
+        }
+    }
+
+    long drawTimeoutMillis() {
+        return core.runtime.addJitter(retries.computeTimeoutMillis(failureCount));
+    }
+
+    /** Returns false if the node has become the primary and does not know it, so that another sync is scheduled. */
+    boolean recordReply(NodeLink link, long nowMillis) {
+        promoteIfDisconnected(link);
+        link.clearFailures();
+        isResuming = false;
+        if (isPrimary(link) && !link.hasPrimaryAttempts) {
+            link.scheduleExchange(nowMillis);
+            return false;
+        }
+        return true;
+    }
+
+    /** One lost keepalive is usual, and changes no role. */
+    void recordTimeout(NodeLink link, long nowMillis) {
+        recordFailure(link, /* mayPromote= */ link.cause != NodeLink.Cause.KEEPALIVE, nowMillis, nowMillis);
+    }
+
+    void recordRefusal(NodeLink link, int retryAfterMillis, long nowMillis) {
+        long retryMillis = nowMillis + Math.max(core.runtime.addJitter(retryAfterMillis), drawTimeoutMillis());
+        link.scheduleExchange(retryMillis);
+        recordFailure(link, /* mayPromote= */ true, retryMillis, nowMillis);
+    }
+
+    /** Call it when the link's node has answered. */
+    void promoteIfDisconnected(NodeLink link) {
+        failureCount = 0;
+        if (!isConnected()) {
+            promoteLink(link);
+        }
+    }
+
+    /** Makes the link the primary, and the former primary the last standby. */
+    void promoteLink(NodeLink link) {
+        int index = getIndex(link);
+        if (index > 0) {
+            Collections.rotate(Arrays.asList(links), -index);
+            if (link.session != null && !link.hasPrimaryAttempts) {
+                link.scheduleExchange(link.deadlineMillis);
             }
         }
     }
 
-    /** Moves the link to the next unused node in rendezvous order. Without one, it keeps its node and session. */
-    void replaceFailedNode(NodeLink link, long nowMillis) {
-        link.failedAttemptCount = 0;
-        link.failedNodeCount++;
-        if (!hasHealthyLink()) {
-            core.recordNodeFailures(link.failedNodeCount);
+    /**
+     * Returns the next unused node in rendezvous order, if this repetition is to be a hello to it. The link keeps its
+     * session until that node answers, because the silence may be that of the device's own network.
+     */
+    @Nullable
+    NodeAddress selectCandidate(NodeLink link) {
+        boolean isLossLikely = isConnected() || (link.session != null && retries.isInBurst());
+        int period = isLossLikely ? 2 * CANDIDATE_PERIOD : CANDIDATE_PERIOD;
+        if (link.failedAttemptCount == 0 || link.failedAttemptCount % period != 0) {
+            return null;
         }
-        if (core.getNodeList().getVersion() != assignedVersion) {
-            replaceAllNodes(link.failedNodeCount, nowMillis);
+        link.failedNodeCount++;
+        link.candidateNode = findUnusedNode(getRank(requireNonNullElse(link.candidateNode, link.node)) + 1);
+        return link.candidateNode;
+    }
+
+    /** Returns whether {@code helloNumber} is that of the link's candidate, which then replaces its node. */
+    boolean tryMoveToCandidate(NodeLink link, int helloNumber, long nowMillis) {
+        NodeAddress node = link.candidateNode;
+        if (node == null || helloNumber != link.candidateHelloNumber || isUsed(node)) {
+            return false;
+        }
+        moveLink(link, node, nowMillis);
+        return true;
+    }
+
+    /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */
+    void followRedirect(NodeLink link, NodeList destination, long nowMillis) {
+        core.setNodeList(destination);
+        replaceAllNodes(link.failedNodeCount + 1, nowMillis);
+        if (link.failedNodeCount > 0) {
+            links[0].scheduleRepetition(nowMillis + core.runtime.addJitter(RetryPolicy.MAX_TIMEOUT_MILLIS));
+        }
+    }
+
+    /** The repetition goes to the next link, unless that has failed more often. Links that keep failing take turns. */
+    private void recordFailure(NodeLink link, boolean mayPromote, long retryMillis, long nowMillis) {
+        failureCount++;
+        link.failedAttemptCount++;
+        link.scheduleRepetition(retryMillis);
+        if (!isPrimary(link)) {
             return;
         }
-        NodeAddress node = findUnusedNode(getRank(link.node) + 1);
-        if (node != null) {
-            moveLink(link, node, nowMillis);
+        isResuming = true;
+        core.recordNodeFailures(link.failedNodeCount);
+        NodeLink next = links[1 % links.length];
+        if (hasOutdatedNodeList()) {
+            replaceAllNodes(link.failedNodeCount, nowMillis);
+        } else if (mayPromote
+                && Math.min(next.failedAttemptCount, CANDIDATE_PERIOD) <= link.failedAttemptCount) {
+            boolean isDelayed = next.cause == NodeLink.Cause.FAILURE && !next.isAwaitingReply();
+            promoteLink(next);
+            next.scheduleRepetition(isDelayed ? Math.max(next.deadlineMillis, nowMillis) : nowMillis);
         }
     }
 
     /** Drops all sessions and starts anew from the rendezvous order of the present node list. */
-    void replaceAllNodes(int failedNodeCount, long startMillis) {
+    private void replaceAllNodes(int failedNodeCount, long startMillis) {
         links = new NodeLink[0];
         adoptNodeList(startMillis);
         for (NodeLink link : links) {
@@ -116,7 +241,7 @@ final class NodeLinks {
 
     /** Follows a changed node list, and takes one step back toward the rendezvous order if that is due. */
     void reviewNodes(long nowMillis) {
-        if (core.getNodeList().getVersion() != assignedVersion) {
+        if (hasOutdatedNodeList()) {
             adoptNodeList(nowMillis);
         } else if (nowMillis >= rebalanceMillis && getPrimary().isHealthy()) {
             rebalanceMillis = nowMillis + core.runtime.addJitter(REBALANCE_INTERVAL_MILLIS);
@@ -126,9 +251,10 @@ final class NodeLinks {
 
     /** Only a standby moves to an untested node, so that the device stays reachable if that node is still down. */
     private void rebalanceLinks(long nowMillis) {
-        if (links.length > 1 && links[1].isHealthy() && getRank(links[1].node) < getRank(links[0].node)) {
-            swapWithPrimary(1, nowMillis);
+        if (isStandbyPreferred() && links[1].isHealthy()) {
+            links[0].scheduleExchange(nowMillis);
             links[1].scheduleExchange(nowMillis);
+            Collections.swap(Arrays.asList(links), 0, 1);
             return;
         }
         NodeLink last = links[links.length - 1];
@@ -140,12 +266,12 @@ final class NodeLinks {
 
     /** Keeps the sessions with nodes that are still listed, and opens the missing ones. */
     private void adoptNodeList(long startMillis) {
-        NodeList nodeList = core.getNodeList();
-        assignedVersion = nodeList.getVersion();
+        nodeList = core.getNodeList();
         links = Arrays.stream(links)
                 .filter(link -> nodeList.getNodes().contains(link.node))
                 .toArray(NodeLink[]::new);
         for (NodeLink link : links) {
+            link.candidateNode = null;
             link.scheduleExchange(startMillis);
         }
         while (links.length < core.runtime.settings.sessionCount()) {
@@ -161,28 +287,34 @@ final class NodeLinks {
         core.uploader.suspendUploads();
     }
 
-    private void swapWithPrimary(int index, long nowMillis) {
-        NodeLink promoted = links[index];
-        links[index] = links[0];
-        links[0] = promoted;
-        promoted.scheduleExchange(nowMillis);
-        core.uploader.suspendUploads();
+    private boolean hasOutdatedNodeList() {
+        return core.getNodeList().getVersion() != nodeList.getVersion();
+    }
+
+    private boolean isStandbyPreferred() {
+        return links.length > 1 && getRank(links[1].node) < getRank(links[0].node);
     }
 
     private void moveLink(NodeLink link, NodeAddress node, long nowMillis) {
         link.node = node;
+        link.candidateNode = null;
+        link.failedAttemptCount = 0;
         resetSession(link, nowMillis);
     }
 
     private @Nullable NodeAddress findUnusedNode(int firstRank) {
-        int nodeCount = core.getNodeList().getNodes().size();
+        int nodeCount = nodeList.getNodes().size();
         for (int step = 0; step < nodeCount; step++) {
             NodeAddress node = getRankedNode((firstRank + step) % nodeCount);
-            if (Arrays.stream(links).noneMatch(link -> link.node.equals(node))) {
+            if (!isUsed(node)) {
                 return node;
             }
         }
         return null;
+    }
+
+    private boolean isUsed(NodeAddress node) {
+        return Arrays.stream(links).anyMatch(link -> link.node.equals(node));
     }
 
     /** The node is in the present list. */
@@ -195,6 +327,6 @@ final class NodeLinks {
     }
 
     private NodeAddress getRankedNode(int rank) {
-        return core.getNodeList().getRankedNode(core.credentials.deviceId(), rank);
+        return nodeList.getRankedNode(core.credentials.deviceId(), rank);
     }
 }

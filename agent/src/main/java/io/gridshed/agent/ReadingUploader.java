@@ -1,6 +1,7 @@
 package io.gridshed.agent;
 
 import io.gridshed.agent.platform.ReadingBuffer;
+import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
@@ -15,14 +16,14 @@ final class ReadingUploader {
     /** An upload waits for a commit, and is not urgent, so its timeout is longer than a sync's. */
     private static final int BACKLOG_TIMEOUT_MILLIS = 1_500;
 
-    /** Nodes answer current readings last during a burst of commands, and retransmissions would prolong the burst. */
-    private static final int CURRENT_TIMEOUT_MILLIS = 4_500;
+    /** After this many timeouts, a sync checks that the primary is alive. */
+    private static final int ATTEMPTS_PER_SYNC = 3;
 
-    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final long NO_UPLOAD = -1;
 
     private final ReadingBuffer buffer;
     private long deadlineMillis = Long.MAX_VALUE;
-    private long pendingStartMillis;
+    private long pendingStartMillis = NO_UPLOAD;
     private int attemptCount;
     private int creditReadingCount;
 
@@ -33,8 +34,17 @@ final class ReadingUploader {
         this.buffer = buffer;
     }
 
-    long getNextDeadlineMillis() {
-        return deadlineMillis;
+    long getNextDeadlineMillis(Transport transport) {
+        if (deadlineMillis == Long.MAX_VALUE || !transport.isConnected()) {
+            return Long.MAX_VALUE;
+        }
+        return hasPendingUpload()
+                ? Math.max(deadlineMillis, transport.getRetryPolicy().getRepeatMillis(/* isPrimaryExchange= */ false))
+                : deadlineMillis;
+    }
+
+    boolean needsCredit() {
+        return hasBacklog() && creditReadingCount == 0;
     }
 
     boolean hasPendingUpload() {
@@ -45,11 +55,13 @@ final class ReadingUploader {
     void grantCredit(UploadCredit credit, long nowMillis) {
         // A keepalive during the wait must not postpone a granted start, or a long wait would never end.
         boolean hasGrantedStart = creditReadingCount > 0 && deadlineMillis != Long.MAX_VALUE;
-        creditReadingCount = credit.readingCount();
         if (hasPendingUpload()) {
+            creditReadingCount = Math.max(creditReadingCount, credit.readingCount());
             return;
         }
+        creditReadingCount = credit.readingCount();
         if (hasBacklog()) {
+            isDraining = true;
             long startMillis = credit.equals(UploadCredit.NONE) ? Long.MAX_VALUE : nowMillis + credit.delayMillis();
             deadlineMillis =
                     hasGrantedStart && creditReadingCount > 0 ? Math.min(deadlineMillis, startMillis) : startMillis;
@@ -74,21 +86,22 @@ final class ReadingUploader {
         return isDraining;
     }
 
-    boolean hasBacklog() {
+    private boolean hasBacklog() {
         return buffer.getBufferedReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT;
     }
 
     void receiveReply(UploadReply reply, long nowMillis) {
-        if (!hasPendingUpload() || reply.firstIntervalStartMillis() != pendingStartMillis) {
+        if (reply.firstIntervalStartMillis() != pendingStartMillis) {
             return;
         }
+        pendingStartMillis = NO_UPLOAD;
         suspendUploads();
         if (reply.storedCount() > 0) {
-            buffer.removeReadings(pendingStartMillis, reply.storedCount());
+            buffer.removeReadings(reply.firstIntervalStartMillis(), reply.storedCount());
             grantCredit(reply.uploadCredit(), nowMillis);
         } else if (reply.rejection() == UploadRejection.OFF_GRID || reply.rejection() == UploadRejection.EXPIRED) {
             // A future reading stays: the buffer is in time order, so it blocks no reading that could be stored.
-            buffer.discardReadings(pendingStartMillis, reply.rejectedCount());
+            buffer.discardReadings(reply.firstIntervalStartMillis(), reply.rejectedCount());
             grantCredit(reply.uploadCredit(), nowMillis);
         } else if (reply.uploadCredit().delayMillis() > 0) {
             creditReadingCount = reply.uploadCredit().readingCount();
@@ -96,7 +109,7 @@ final class ReadingUploader {
         }
     }
 
-    /** Stops until the next sync reply. Credit is valid only at the node that granted it. */
+    /** Stops until the next sync reply. */
     void suspendUploads() {
         attemptCount = 0;
         creditReadingCount = 0;
@@ -104,8 +117,11 @@ final class ReadingUploader {
     }
 
     void advanceTime(long nowMillis, Transport transport) {
-        if (nowMillis < deadlineMillis) {
+        if (nowMillis < getNextDeadlineMillis(transport)) {
             return;
+        }
+        if (hasPendingUpload()) {
+            transport.getRetryPolicy().takeToken(nowMillis);
         }
         int bufferedCount = buffer.getBufferedReadingCount();
         boolean isBacklog = hasBacklog();
@@ -113,8 +129,8 @@ final class ReadingUploader {
         if (hasPendingUpload() && !isDraining) {
             // A retransmission would add to the load of a node that is too busy to answer.
             suspendUploads();
-            transport.reportUploadTimeout(nowMillis);
-        } else if (bufferedCount == 0 || attemptCount == MAX_ATTEMPT_COUNT || (isBacklog && creditReadingCount == 0)) {
+            transport.requestSync(nowMillis);
+        } else if (bufferedCount == 0 || (isBacklog && creditReadingCount == 0)) {
             suspendUploads();
             if (isDraining) {
                 transport.requestSync(nowMillis);
@@ -124,7 +140,11 @@ final class ReadingUploader {
                     buffer.peekReadings(isBacklog ? creditReadingCount : UploadCredit.MAX_CURRENT_READING_COUNT);
             pendingStartMillis = chunk.getFirstIntervalStartMillis();
             // Credit paces a backlog, so a timeout means a lost datagram, and backoff would only lengthen the drain.
-            deadlineMillis = nowMillis + (isDraining ? BACKLOG_TIMEOUT_MILLIS : CURRENT_TIMEOUT_MILLIS);
+            int timeoutMillis = Math.max(transport.getRetryPolicy().computeTimeoutMillis(0), BACKLOG_TIMEOUT_MILLIS);
+            deadlineMillis = nowMillis + (isDraining ? timeoutMillis : Limits.REQUEST_LIFETIME_MILLIS);
+            if (hasPendingUpload() && attemptCount % ATTEMPTS_PER_SYNC == 0) {
+                transport.requestSync(nowMillis);
+            }
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }

@@ -1,46 +1,86 @@
 package io.gridshed.agent;
 
 /**
- * How soon a device repeats an unanswered CoAP request. Short timeouts repair random loss, but when a whole fleet
- * retries they sustain an overload, so few devices may use them at a time (journal/retry-collapse.md).
+ * When a device repeats a request. The timeout follows the link and stays short, so that loss is repaired quickly. A
+ * token bucket, at the rate that a node has granted, bounds the repetitions, so that a fleet cannot sustain an overload
+ * (journal/device-retries.md).
  */
-enum RetryPolicy {
-    /** The device has had no reply since its boot, or has no standby that could reach it meanwhile. */
-    PROMPT(true, 0, 20_000),
+final class RetryPolicy {
+    static final int MAX_TIMEOUT_MILLIS = 1_500;
 
-    /**
-     * Its link has come up, and it lacks its state or has a backlog. Of a million such devices, some lose several
-     * exchanges in a row, and would be away for a minute if every timeout doubled.
-     */
-    CATCHING_UP(true, 2, 20_000),
+    private static final int TIMEOUT_STEP_MILLIS = 500;
+    private static final int DEFAULT_INTERVAL_MILLIS = 10_000;
 
-    /** A cancel may be waiting, and after a restart of the nodes it takes up to three exchanges in a row. */
-    CURTAILED(false, 1, 5_000),
+    /** No grant is slower while a cancel may be waiting (P4). */
+    private static final int CURTAILED_INTERVAL_MILLIS = 5_000;
 
-    /** Nothing waits for the reply. */
-    ROUTINE(false, 0, 20_000),
+    private static final int CAPACITY = 4;
 
-    /** The primary's retries find out when the region is back. */
-    STANDBY(false, 0, 60_000);
+    /** The slowest of 30,000 devices on poor links needs about 40 repetitions for its state and backlog. */
+    private static final int BURST_TOKEN_COUNT = 48;
 
-    private static final int MAX_EXPONENT = 8;
+    final RoundTripEstimator roundTrip = new RoundTripEstimator();
+    private final ShadowStateMachine shadow;
+    private int grantedIntervalMillis = DEFAULT_INTERVAL_MILLIS;
+    private int tokenCount = CAPACITY;
 
-    /** Whether the first timeout is that of a round trip. Otherwise it outlasts a node's burst of commands. */
-    final boolean isPrompt;
+    /** The time up to which {@link #tokenCount} includes the refill. */
+    private long refillMillis;
 
-    /** How many of the first doublings, every second one, are left out. */
-    private final int skippedDoublingCount;
-
-    final int maxTimeoutMillis;
-
-    RetryPolicy(boolean isPrompt, int skippedDoublingCount, int maxTimeoutMillis) {
-        this.isPrompt = isPrompt;
-        this.skippedDoublingCount = skippedDoublingCount;
-        this.maxTimeoutMillis = maxTimeoutMillis;
+    RetryPolicy(ShadowStateMachine shadow, long nowMillis) {
+        this.shadow = shadow;
+        refillMillis = nowMillis;
     }
 
-    long computeTimeoutMillis(int firstTimeoutMillis, int failureCount) {
-        int exponent = Math.max(failureCount / 2, failureCount - skippedDoublingCount);
-        return Math.min((long) firstTimeoutMillis << Math.min(exponent, MAX_EXPONENT), maxTimeoutMillis);
+    /** Returns the timeout, without jitter, of the attempt that follows {@code failureCount} consecutive failures. */
+    int computeTimeoutMillis(int failureCount) {
+        long floorMillis = TIMEOUT_STEP_MILLIS * (failureCount + 1L);
+        return (int) Math.min(Math.max(roundTrip.getTimeoutMillis(), floorMillis), MAX_TIMEOUT_MILLIS);
+    }
+
+    /** 0 keeps the last grant. */
+    void setGrantedInterval(int intervalMillis) {
+        if (intervalMillis > 0) {
+            grantedIntervalMillis = intervalMillis;
+        }
+    }
+
+    /** Overfills the bucket until {@link #endBurst}. */
+    void startBurst() {
+        tokenCount = BURST_TOKEN_COUNT;
+    }
+
+    boolean isInBurst() {
+        return tokenCount > CAPACITY;
+    }
+
+    /** Fills the bucket, for the confirmation of a release token: its node has just shown that it serves. */
+    void refillTokens() {
+        tokenCount = Math.max(tokenCount, CAPACITY);
+    }
+
+    void endBurst() {
+        tokenCount = Math.min(tokenCount, CAPACITY);
+    }
+
+    /** Returns when a request may be repeated. Only an exchange with the primary may take the last token. */
+    long getRepeatMillis(boolean isPrimaryExchange) {
+        int missingCount = (isPrimaryExchange ? 1 : 2) - tokenCount;
+        return missingCount <= 0 ? Long.MIN_VALUE : refillMillis + (long) missingCount * getIntervalMillis();
+    }
+
+    /** If the bucket is empty, the repetition has replaced a keepalive, and the wait for the next token restarts. */
+    void takeToken(long nowMillis) {
+        long earnedCount = (nowMillis - refillMillis) / getIntervalMillis();
+        long availableCount = Math.max(tokenCount, Math.min(tokenCount + earnedCount, CAPACITY));
+        boolean isRefilling = availableCount > 0 && availableCount < CAPACITY;
+        refillMillis = isRefilling ? refillMillis + earnedCount * getIntervalMillis() : nowMillis;
+        tokenCount = (int) Math.max(availableCount - 1, 0);
+    }
+
+    private int getIntervalMillis() {
+        return shadow.holdsCurtailment() || shadow.hasUnconfirmedToken()
+                ? Math.min(grantedIntervalMillis, CURTAILED_INTERVAL_MILLIS)
+                : grantedIntervalMillis;
     }
 }

@@ -2,16 +2,14 @@ package io.gridshed.agent;
 
 /** The retransmission timeout of RFC 6298. Every retransmission is a new request, so no sample is ambiguous. */
 final class RoundTripEstimator {
-    private static final int INITIAL_TIMEOUT_MILLIS = 600;
-    private static final int MIN_TIMEOUT_MILLIS = 300;
-    private static final int MAX_TIMEOUT_MILLIS = 5_000;
+    private static final int MAX_SAMPLE_MILLIS = 5_000;
     private static final int CONGESTED_MILLIS = 400;
 
     private int smoothedMillis;
     private int variationMillis;
 
     void addSample(long roundTripMillis) {
-        int sampleMillis = Math.clamp(roundTripMillis, 1, MAX_TIMEOUT_MILLIS);
+        int sampleMillis = Math.clamp(roundTripMillis, 1, MAX_SAMPLE_MILLIS);
         if (smoothedMillis == 0) {
             smoothedMillis = sampleMillis;
             variationMillis = sampleMillis / 2;
@@ -25,18 +23,12 @@ final class RoundTripEstimator {
         }
     }
 
-    void clearSamples() {
-        smoothedMillis = 0;
-    }
-
     /** Returns 0 before the first sample. */
     int getSmoothedMillis() {
         return smoothedMillis;
     }
 
     int getTimeoutMillis() {
-        return smoothedMillis == 0
-                ? INITIAL_TIMEOUT_MILLIS
-                : Math.clamp(smoothedMillis + 4L * variationMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        return smoothedMillis + 4 * variationMillis;
     }
 }

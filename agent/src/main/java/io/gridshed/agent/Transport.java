@@ -14,16 +14,13 @@ interface Transport {
     /** Reaches for the region at once and without backoff, because the device's link has returned. */
     void restartExchanges(long nowMillis);
 
-    /** Syncs with the primary even if a sync is outstanding, because that one carries an outdated status. */
+    /** Reports a changed opt-out at once, whatever the grant (P6). An outstanding sync carries an outdated status. */
     void reportStatus(long nowMillis);
 
     /** Syncs with the primary unless a sync is outstanding. */
     void requestSync(long nowMillis);
 
-    /** Checks the primary with a sync, whose reply restarts the uploads. */
-    default void reportUploadTimeout(long nowMillis) {
-        requestSync(nowMillis);
-    }
+    RetryPolicy getRetryPolicy();
 
     /** Sends to the primary, or drops the chunk if there is none. */
     void sendUpload(ReadingChunk chunk, boolean isBacklog);

@@ -75,7 +75,7 @@ class ReadingsTest extends AgentTestBase {
     }
 
     @Test
-    void asksForNewCreditAtOnceAfterThreeLostUploads() {
+    void keepsItsCreditAfterThreeLostUploads() {
         connectHome();
         home.setLinkUp(false);
         network.runFor(3_600_000);
@@ -83,7 +83,7 @@ class ReadingsTest extends AgentTestBase {
         home.setLinkUp(true);
 
         assertThat(network.runUntil(() -> !region.storedReadings.isEmpty(), 60_000))
-                .isEqualTo(80 + 3 * 1500 + 120);
+                .isEqualTo(80 + 3 * 1500 + 40);
     }
 
     @Test

@@ -11,6 +11,8 @@ import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
@@ -64,6 +66,14 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
         meterReadMillis = 0;
         agent = new DeviceAgent(runtime, credentials, 1, this, 0);
         scheduleWakeUp();
+    }
+
+    /** Fills the empty buffer with 48 hours of 300 s readings that end before the test's start. */
+    void bufferBacklog() {
+        long endMillis = TestNetwork.START_MILLIS / 300_000 * 300_000;
+        for (long startMillis = endMillis - 48 * 3_600_000L; startMillis < endMillis; startMillis += 300_000) {
+            appendReading(new Reading(startMillis, network.random.nextInt(100), 0, SequenceNumber.ZERO));
+        }
     }
 
     void enableMqtt(boolean isOnlyTransport) {
@@ -158,7 +168,7 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
             sentDatagramCount++;
             lastSentMillis.put(node, network.nowMillis);
             byte[] bytes = datagram.toByteArray();
-            network.transmitDatagram(() -> network.nodes.get(node).receiveDatagram(this, kind, bytes));
+            network.transmitDatagram(/* isUplink= */ true, bytes.length, () -> network.nodes.get(node).receiveDatagram(this, kind, bytes));
         }
     }
 

@@ -26,6 +26,8 @@ final class TestNetwork {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::timeMillis).thenComparingLong(Task::order));
     private long nextOrder;
+    private PoorLink poorUplink;
+    private PoorLink poorDownlink;
 
     TestNetwork(long seed) {
         random = new SplittableRandom(seed);
@@ -35,10 +37,19 @@ final class TestNetwork {
         tasks.add(new Task(Math.max(timeMillis, nowMillis), nextOrder++, action));
     }
 
-    void transmitDatagram(Runnable delivery) {
+    /** Replaces the uniform loss and delay. */
+    void usePoorLink() {
+        poorUplink = new PoorLink(random);
+        poorDownlink = new PoorLink(random);
+    }
+
+    void transmitDatagram(boolean isUplink, int length, Runnable delivery) {
+        PoorLink link = isUplink ? poorUplink : poorDownlink;
         for (int copies = random.nextDouble() < duplicationProbability ? 2 : 1; copies > 0; copies--) {
-            if (random.nextDouble() >= lossProbability) {
-                scheduleTask(nowMillis + random.nextInt(minDelayMillis, maxDelayMillis + 1), delivery);
+            if (link == null ? random.nextDouble() >= lossProbability : !link.drawLoss()) {
+                int delayMillis =
+                        link == null ? random.nextInt(minDelayMillis, maxDelayMillis + 1) : link.drawDelayMillis(length);
+                scheduleTask(nowMillis + delayMillis, delivery);
             }
         }
     }

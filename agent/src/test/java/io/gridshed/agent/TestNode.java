@@ -170,6 +170,6 @@ final class TestNode {
 
     private void sendOutput() {
         byte[] datagram = output.toByteArray();
-        region.network.transmitDatagram(() -> home.receiveDatagram(address, datagram));
+        region.network.transmitDatagram(/* isUplink= */ false, datagram.length, () -> home.receiveDatagram(address, datagram));
     }
 }

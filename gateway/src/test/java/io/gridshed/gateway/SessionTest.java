@@ -156,7 +156,9 @@ class SessionTest {
     void limitsFloodingDeviceWithoutAffectingOthers() {
         cell.log.curtailAllDevices("E1");
         for (int step = 0; step < 400; step++) {
-            cell.devices.get(3).agent.notifyLinkUp(cell.clock.getElapsedMillis());
+            for (int requestCount = 0; requestCount < 2; requestCount++) {
+                cell.devices.get(3).agent.notifyLinkUp(cell.clock.getElapsedMillis());
+            }
             cell.runFor(5);
         }
 
