@@ -126,7 +126,11 @@ final class MqttConnection implements Transport {
             exchange.recordAttempt(nextRequestId, nowMillis);
             exchange.deadlineMillis = nowMillis + SYNC_TIMEOUT_MILLIS;
             var request = core.createSyncRequest(
-                    /* isPrimary= */ true, /* isHeartbeat= */ false, retries.roundTrip.getSmoothedMillis(), 0, nowMillis);
+                    /* isPrimary= */ true,
+                    /* isHeartbeat= */ false,
+                    retries.roundTrip.getSmoothedMillis(),
+                    0,
+                    nowMillis);
             publishMessage(MessageKind.SYNC, new Uplink.Sync(nextRequestId, request));
         }
     }

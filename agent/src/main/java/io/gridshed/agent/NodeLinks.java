@@ -218,12 +218,13 @@ final class NodeLinks {
             return;
         }
         isResuming = true;
-        core.recordNodeFailures(link.failedNodeCount);
+        if (!retries.isInBurst()) {
+            core.recordNodeFailures(link.failedNodeCount);
+        }
         NodeLink next = links[1 % links.length];
         if (hasOutdatedNodeList()) {
             replaceAllNodes(link.failedNodeCount, nowMillis);
-        } else if (mayPromote
-                && Math.min(next.failedAttemptCount, CANDIDATE_PERIOD) <= link.failedAttemptCount) {
+        } else if (mayPromote && Math.min(next.failedAttemptCount, CANDIDATE_PERIOD) <= link.failedAttemptCount) {
             boolean isDelayed = next.cause == NodeLink.Cause.FAILURE && !next.isAwaitingReply();
             promoteLink(next);
             next.scheduleRepetition(isDelayed ? Math.max(next.deadlineMillis, nowMillis) : nowMillis);

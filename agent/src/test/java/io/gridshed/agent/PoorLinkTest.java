@@ -55,8 +55,10 @@ class PoorLinkTest extends AgentTestBase {
                 formatPercentiles(connectMillis),
                 formatPercentiles(backlogMillis),
                 formatPercentiles(datagramCounts));
-        assertThat(Arrays.stream(connectMillis).filter(millis -> millis > 60_000)).isEmpty();
-        assertThat(Arrays.stream(backlogMillis).filter(millis -> millis > 120_000)).isEmpty();
+        assertThat(Arrays.stream(connectMillis).filter(millis -> millis > 60_000))
+                .isEmpty();
+        assertThat(Arrays.stream(backlogMillis).filter(millis -> millis > 120_000))
+                .isEmpty();
     }
 
     private static String formatPercentiles(long[] values) {

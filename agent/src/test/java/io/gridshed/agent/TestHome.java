@@ -168,7 +168,10 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
             sentDatagramCount++;
             lastSentMillis.put(node, network.nowMillis);
             byte[] bytes = datagram.toByteArray();
-            network.transmitDatagram(/* isUplink= */ true, bytes.length, () -> network.nodes.get(node).receiveDatagram(this, kind, bytes));
+            network.transmitDatagram(
+                    /* isUplink= */ true,
+                    bytes.length,
+                    () -> network.nodes.get(node).receiveDatagram(this, kind, bytes));
         }
     }
 

@@ -47,8 +47,9 @@ final class TestNetwork {
         PoorLink link = isUplink ? poorUplink : poorDownlink;
         for (int copies = random.nextDouble() < duplicationProbability ? 2 : 1; copies > 0; copies--) {
             if (link == null ? random.nextDouble() >= lossProbability : !link.drawLoss()) {
-                int delayMillis =
-                        link == null ? random.nextInt(minDelayMillis, maxDelayMillis + 1) : link.drawDelayMillis(length);
+                int delayMillis = link == null
+                        ? random.nextInt(minDelayMillis, maxDelayMillis + 1)
+                        : link.drawDelayMillis(length);
                 scheduleTask(nowMillis + delayMillis, delivery);
             }
         }

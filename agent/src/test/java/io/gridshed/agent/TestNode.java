@@ -170,6 +170,7 @@ final class TestNode {
 
     private void sendOutput() {
         byte[] datagram = output.toByteArray();
-        region.network.transmitDatagram(/* isUplink= */ false, datagram.length, () -> home.receiveDatagram(address, datagram));
+        region.network.transmitDatagram(
+                /* isUplink= */ false, datagram.length, () -> home.receiveDatagram(address, datagram));
     }
 }
