@@ -105,6 +105,11 @@ final class EventText {
                 .forEach(region ->
                         table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
         table.printTable(out, times);
+        status.regions().stream()
+                .filter(region -> region.unobservedCount() > 0)
+                .forEach(region -> out.printf(
+                        "%s: the state of %d devices is unknown, because the nodes that observe them are down.%n",
+                        region.region(), region.unobservedCount()));
     }
 
     static void printRounds(EventStatus status, PrintWriter out, LocalTimes times) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param curtailedCount selected devices that last reported a curtailment in force
  * @param optedOutCount selected devices that have since opted out
  * @param unconfirmedReleaseCount released devices that have yet to confirm the release
+ * @param unobservedCount assigned devices and unconfirmed releases whose state is unknown, because both nodes that observe them are down
  */
 public record RegionEventStatus(
         String region,
@@ -45,4 +46,5 @@ public record RegionEventStatus(
         long curtailedCount,
         long optedOutCount,
         long unconfirmedReleaseCount,
+        long unobservedCount,
         List<RoundStatus> rounds) {}

@@ -97,6 +97,7 @@ public final class StatusReader {
                 .setOptedOutCount(state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
                         .getCardinality())
                 .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount())
+                .setUnobservedCount(counts.getUncoveredCount())
                 .setRegionTimeMillis(control.getRegionTimeMillis());
         if (!event.rounds().isEmpty()) {
             status.setLastRound(describeRound(event.rounds().getLast()));

@@ -86,6 +86,7 @@ public final class RegionViews {
                 status.getCurtailedCount(),
                 status.getOptedOutCount(),
                 status.getUnconfirmedReleaseCount(),
+                status.getUnobservedCount(),
                 status.getRoundsList().stream().map(RegionViews::describeRound).toList());
     }
 
