@@ -39,7 +39,13 @@ final class FeedbackController {
     private static final double RELEASE_MARGIN_HOURS = 0.25;
 
     /** After a large decrease, rounds aim above the target by up to this share of the outstanding releases. */
-    private static final double RESERVE_FRACTION = 0.4;
+    private static final double RESERVE_FRACTION = 0.25;
+
+    /** They also keep the shed this many standard errors above the permitted undershoot. */
+    private static final double RESERVE_STANDARD_ERRORS = 3.5;
+
+    /** The limit of that reserve, as a share of the target. Rounds never aim at an error that raises an alarm. */
+    private static final double MAXIMUM_SAMPLING_RESERVE_FRACTION = 0.1;
 
     /** After a longer gap between rounds, such as an outage, the old drift says nothing. */
     private static final int MAXIMUM_GAP_ROUNDS = 6;
@@ -49,7 +55,9 @@ final class FeedbackController {
     private final SettlingModel.Forecast settling;
     private final double driftWattsPerSecond;
     private final double excessDecreaseWatts;
-    private final double reserveWatts;
+    private final double releaseReserveWatts;
+    private final double samplingReserveWatts;
+    private final ShedTrend trend;
 
     /** @param excessDecreaseWatts the result of {@link LargeDecrease#computeExcessWatts} */
     FeedbackController(
@@ -66,9 +74,17 @@ final class FeedbackController {
         this.excessDecreaseWatts = excessDecreaseWatts;
         // Forecast errors are proportional to this scale. It equals the target, except after a large decrease.
         double scaleWatts = targetWatts + excessDecreaseWatts;
-        reserveWatts =
-                RESERVE_FRACTION * settling.releases().maximumWatts() * excessDecreaseWatts / Math.max(1, scaleWatts);
+        double excessFraction = excessDecreaseWatts / Math.max(1, scaleWatts);
+        releaseReserveWatts =
+                excessFraction * RESERVE_FRACTION * settling.releases().maximumWatts();
+        // Released devices stay in the treated arm, so the standard error does not shrink with the target.
+        samplingReserveWatts = excessFraction
+                * Math.clamp(
+                        RESERVE_STANDARD_ERRORS * estimate.standardErrorWatts() - UNDERSHOOT_FRACTION * targetWatts,
+                        0,
+                        MAXIMUM_SAMPLING_RESERVE_FRACTION * targetWatts);
         double elapsedSeconds = (nowMillis - previous.getTimeMillis()) / 1000.0;
+        trend = new ShedTrend(previous, estimate, settling, roundIntervalSeconds, elapsedSeconds);
         // A prediction without settling curves, as release 0.1.0 logged it, is not comparable with this one.
         if (!previous.hasPredictedWatts()
                 || previous.getSettlingCount() == 0
@@ -130,11 +146,9 @@ final class FeedbackController {
                 - estimate.departedWatts() / 2;
     }
 
-    /** Returns the forecast if every outstanding addition takes effect. */
-    private double getUpperForecastWatts() {
-        return getForecastWatts()
-                + settling.additions().maximumWatts()
-                - settling.additions().expectedWatts();
+    /** Returns by how much the outstanding additions exceed their expected effect if all of them take effect. */
+    private double getUncertainAdditionWatts() {
+        return settling.additions().maximumWatts() - settling.additions().expectedWatts();
     }
 
     /**
@@ -143,15 +157,20 @@ final class FeedbackController {
      * @param eventHours the time since the event's first devices began, in preview intervals
      */
     double getCorrectionWatts(double requestedWatts, double eventHours) {
-        double targetWatts = requestedWatts + reserveWatts;
+        double targetWatts = requestedWatts + samplingReserveWatts + releaseReserveWatts;
         // An addition must not exceed the target at the horizon either, before the distant releases have taken effect.
         double distantLossWatts = Math.max(
                 0, settling.releases().getDistantWatts() - settling.additions().getDistantWatts());
         double additionWatts = Math.min(
                         targetWatts - getForecastWatts(),
-                        (1 + OVERSHOOT_FRACTION) * targetWatts - getUpperForecastWatts())
+                        (1 + OVERSHOOT_FRACTION) * targetWatts - (getForecastWatts() + getUncertainAdditionWatts()))
                 - distantLossWatts;
         double releaseWatts = Math.min(getForecastWatts() - targetWatts, getReleaseLimitWatts(targetWatts, eventHours));
+        if (excessDecreaseWatts > 0) {
+            double trendShortfallWatts = requestedWatts + samplingReserveWatts - trend.getForecastWatts();
+            additionWatts = Math.max(additionWatts, trendShortfallWatts - getUncertainAdditionWatts());
+            releaseWatts = Math.min(releaseWatts, -trendShortfallWatts);
+        }
 
         double deadbandWatts = Math.max(
                 DEADBAND_TARGET_FRACTION * targetWatts, DEADBAND_STANDARD_ERRORS * estimate.standardErrorWatts());
@@ -179,6 +198,7 @@ final class FeedbackController {
 
     /** Records in {@code state} what the next round needs, given the expected effect of this round's commands. */
     void saveState(ControllerState.Builder state, double adjustmentWatts) {
+        trend.saveState(state, adjustmentWatts);
         state.setPredictedWatts(getPredictedWatts() + adjustmentWatts)
                 .setDriftWattsPerSecond(driftWattsPerSecond)
                 .setDelaySeconds(settling.delaySeconds())

@@ -9,11 +9,14 @@ import io.gridshed.core.region.RegionEvent;
  * are then proportional to the decrease instead of the target.
  */
 final class LargeDecrease {
-    /** A decrease is large if the earlier target exceeds this multiple of the present one, that is, above 60%. */
-    private static final double MINIMUM_TARGET_RATIO = 2.5;
+    /** A decrease is large if the earlier target exceeds this multiple of the present one, that is, above 50%. */
+    private static final double MINIMUM_TARGET_RATIO = 2;
 
-    /** An earlier target counts in full for one preview interval, and falls to 0 over this many further ones. */
+    /** An earlier target counts in full for one preview interval, and its weight falls by 1 over this many more. */
     private static final double EXPIRY_HOURS = 3;
+
+    /** The replacements of rebounding devices rebound in turn, so this weight remains until the event ends. */
+    private static final double MINIMUM_WEIGHT = 0.25;
 
     private LargeDecrease() {}
 
@@ -29,7 +32,7 @@ final class LargeDecrease {
         for (EventRevision revision : event.revisions().reversed()) {
             double ageHours = (double) (nowMillis - replacedMillis)
                     / settings.previewInterval().toMillis();
-            double weight = Math.clamp(1 - (ageHours - 1) / EXPIRY_HOURS, 0, 1);
+            double weight = Math.clamp(1 - (ageHours - 1) / EXPIRY_HOURS, MINIMUM_WEIGHT, 1);
             excessWatts = Math.max(excessWatts, weight * (revision.spec().getTargetWatts() - thresholdWatts));
             if (revision.timeMillis() <= beginMillis) {
                 break;

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the true shed for 25 minutes after a decrease whose rebound exceeds the new target. */
 class LargeDecreaseTest {
     @ParameterizedTest
-    @CsvSource({"steady, 20000, 95, 7", "field, 50000, 95, 20"})
+    @CsvSource({"steady, 20000, 95, 7", "field, 50000, 95, 20", "field, 100000, 95, 10"})
     void staysAboveNineTenthsOfNewTarget(String fleetName, int deviceCount, int decreasePercent, int eventMinutes) {
         var run = DecreaseStudy.runDecrease(fleetName, deviceCount, 1, decreasePercent, eventMinutes);
         double[] ratios = run.shedRatios();
