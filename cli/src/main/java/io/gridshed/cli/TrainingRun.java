@@ -23,6 +23,8 @@ import java.util.concurrent.Executors;
  */
 public final class TrainingRun {
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+    private static final String FLEET_COMMAND =
+            "fleet run --device-count=3000 --set=telemetry.history_h=0 --set=fleet.mqtt_fraction=0.01";
 
     private final Path dataDirectory;
 
@@ -42,9 +44,8 @@ public final class TrainingRun {
     private void runWorkload() throws IOException {
         runUntilSuccess("cluster init --base-port=0 --regions=north --center-nodes=1 --reading-interval=5");
         List<Closer> nodes = startNodes();
-        runUntilSuccess("fleet run --device-count=5000 --duration-s=0 --enroll");
-        CompletableFuture<Void> fleet = CompletableFuture.runAsync(
-                () -> runUntilSuccess("fleet run --device-count=5000 --duration-s=10"), Thread.ofPlatform()::start);
+        startFleet("--duration-s=0 --enroll").join();
+        CompletableFuture<Void> fleet = startFleet("--duration-s=8");
         runUntilSuccess("event create --event-id=first --target-mw=0.3 --duration=1h --confirm");
         runUntilSuccess("event create --event-id=second --target-mw=0.3 --duration=1h --confirm");
         runUntilSuccess("event status first");
@@ -55,6 +56,11 @@ public final class TrainingRun {
         stopNodes(nodes);
         startNodes();
         runUntilSuccess("event cancel second");
+    }
+
+    /** The command interrupts its thread when the JVM exits, so it gets a thread of its own. */
+    private CompletableFuture<Void> startFleet(String options) {
+        return CompletableFuture.runAsync(() -> runUntilSuccess(FLEET_COMMAND + " " + options), Thread.ofPlatform()::start);
     }
 
     private List<Closer> startNodes() throws IOException {

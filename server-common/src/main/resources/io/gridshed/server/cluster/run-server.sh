@@ -53,6 +53,11 @@ get_cache_name() {
   } | cksum | sed -E 's/^([0-9]+).*/server-\1.aot/'
 }
 
+# Returns whether the cache file $1 matches its checksum. Even with its own check, some damage stops the JVM.
+is_cache_intact() {
+  [[ -f $1 && -f $1.cksum && $(cksum <"$1") == "$(<"$1.cksum")" ]]
+}
+
 # Trains and publishes the cache file $1, and deletes older ones. Further parameters are options of flock.
 create_cache() (
   local cache_file=$1 directory=${1%/*}
@@ -60,22 +65,25 @@ create_cache() (
   mkdir -p "$directory"
   exec 9>"$directory/training.lock"
   flock "$@" 9
-  [[ ! -f $cache_file ]] || exit 0
+  ! is_cache_intact "$cache_file" || exit 0
   local work_directory=$directory/training temporary_directory=/tmp
   [[ ! ${GRIDSHED_JAVA_OPTIONS:-} =~ -Djava\.io\.tmpdir=([^ ]+) ]] || temporary_directory=${BASH_REMATCH[1]}
   rm -rf "$work_directory"
   mkdir "$work_directory"
-  if ! JDK_JAVA_OPTIONS='' JAVA_TOOL_OPTIONS='' timeout --foreground 20m "$JAVA_HOME/bin/java" \
-    "${required_options[@]}" -XX:+UseG1GC -Xmx768m -Djava.io.tmpdir="$temporary_directory" \
-    -XX:AOTCacheOutput="$work_directory/server.aot" \
-    io.gridshed.cli.TrainingRun "$work_directory/cluster" >"$directory/training.log" 2>&1; then
+  unset JDK_JAVA_OPTIONS JAVA_TOOL_OPTIONS
+  local java_command=(timeout --foreground 20m "$JAVA_HOME/bin/java" "${required_options[@]}" -XX:+UseG1GC -Xmx768m
+    -Djava.io.tmpdir="$temporary_directory" -XX:AOTConfiguration="$work_directory/configuration")
+  if ! {
+    "${java_command[@]}" -XX:AOTMode=record io.gridshed.cli.TrainingRun "$work_directory/cluster" &&
+      "${java_command[@]}" -XX:AOTMode=create -XX:AOTCache="$work_directory/server.aot"
+  } >"$directory/training.log" 2>&1; then
     echo "gridshed: cannot create the AOT cache. See $directory/training.log" >&2
     exit 1
   fi
-  sync "$work_directory/server.aot"
-  rm -f "$directory"/server-*.aot
+  rm -f "$directory"/server-*.aot*
+  cksum <"$work_directory/server.aot" >"$cache_file.cksum"
   mv "$work_directory/server.aot" "$cache_file"
-  sync "$directory" "$directory/.."
+  sync "$cache_file" "$cache_file.cksum" "$directory" "$directory/.."
   rm -rf "$work_directory"
 )
 
@@ -100,9 +108,9 @@ prepare_cache() {
   if [[ ! -f $cache_file ]] && ! { mkdir -p "$GRIDSHED_CACHE_DIR" 2>/dev/null && [[ -w $GRIDSHED_CACHE_DIR ]]; }; then
     cache_file=$(dirname "$config_file")/cache/$cache_name
   fi
-  if [[ -f $cache_file ]]; then
-    # The JVM starts without a cache that fails its checksum or that does not fit the other options.
-    default_options+=(-XX:AOTCache="$cache_file" -XX:+VerifySharedSpaces)
+  if is_cache_intact "$cache_file"; then
+    # The JVM starts without a cache that does not fit the user's options.
+    default_options+=(-XX:AOTCache="$cache_file")
   else
     # The outer subshell ends at once, so the node has no child. The training yields CPU time and memory to the node.
     ({
@@ -123,7 +131,6 @@ shift
 if [[ $1 == create-aot-cache ]]; then
   cache_file=${GRIDSHED_CACHE_DIR:?must name a directory}/$(get_cache_name)
   echo "Training the AOT cache on a temporary cluster. This takes about a minute." >&2
-  rm -f "$cache_file"
   create_cache "$cache_file"
   echo "$cache_file"
   exit

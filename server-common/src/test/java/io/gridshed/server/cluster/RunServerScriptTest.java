@@ -39,8 +39,8 @@ class RunServerScriptTest {
                 #!/bin/sh
                 for argument; do
                   echo "$argument"
-                  case $argument in -XX:AOTCacheOutput=*) echo cache >"${argument#*=}" ;; esac
                 done
+                case $* in *-XX:AOTMode=create*) echo cache >"${argument#*=}" ;; esac
                 """);
         Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
         Files.writeString(directory.resolve("release"), "25.0.1");
@@ -58,7 +58,7 @@ class RunServerScriptTest {
     @Test
     void usesTheCacheOnlyWithTheJarsAndJdkOfItsTraining() throws Exception {
         runScript("create-aot-cache");
-        assertThat(startServer()).contains(CACHE_OPTION, "-XX:+VerifySharedSpaces");
+        assertThat(startServer()).contains(CACHE_OPTION);
 
         // The jars of a reproducible archive have a fixed modification time.
         FileTime modificationTime = Files.getLastModifiedTime(jar);
@@ -67,6 +67,16 @@ class RunServerScriptTest {
         waitUntilCacheIsUsed("installation");
 
         Files.writeString(directory.resolve("release"), "25.0.2");
+        assertThat(startServer()).doesNotContain(CACHE_OPTION);
+        waitUntilCacheIsUsed("installation");
+    }
+
+    @Test
+    void skipsAndReplacesADamagedCache() throws Exception {
+        Path cacheFile = Path.of(runScript("create-aot-cache").lines().toList().getLast());
+
+        Files.writeString(cacheFile, "cachE\n");
+
         assertThat(startServer()).doesNotContain(CACHE_OPTION);
         waitUntilCacheIsUsed("installation");
     }
