@@ -60,7 +60,8 @@ public final class TrainingRun {
 
     /** The command interrupts its thread when the JVM exits, so it gets a thread of its own. */
     private CompletableFuture<Void> startFleet(String options) {
-        return CompletableFuture.runAsync(() -> runUntilSuccess(FLEET_COMMAND + " " + options), Thread.ofPlatform()::start);
+        return CompletableFuture.runAsync(
+                () -> runUntilSuccess(FLEET_COMMAND + " " + options), Thread.ofPlatform()::start);
     }
 
     private List<Closer> startNodes() throws IOException {

@@ -74,6 +74,11 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
             if (!clock.isConfirmed() && clock.readClock(0).hasRegionMillis()) {
                 compareWithOtherSites(samples);
             }
+        } else {
+            // The TLS handshakes of a starting JVM would otherwise make the first samples time out.
+            context.config().nodes().stream()
+                    .filter(node -> node.isVoter() && !node.equals(context.node()))
+                    .forEach(node -> context.channels().getChannel(node.id()));
         }
     }
 

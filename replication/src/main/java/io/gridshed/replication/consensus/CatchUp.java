@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Takes a replica from its start to the point at which it may answer: the restart rule, then a no-op of its own. */
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 

@@ -13,11 +13,19 @@ public final class SnapshotSchedule {
 
     private static final Duration BULK_LOAD_GAP = Duration.ofSeconds(5);
 
+    /** Bounds the replay at the next start, unless entries cost more than this per {@link #MIN_COST_INTERVAL}. */
+    private static final Duration MAX_APPLY_DURATION = Duration.ofMillis(500);
+
+    private static final Duration MIN_COST_INTERVAL = Duration.ofMinutes(2);
+
     private final LogOptions.Tuning tuning;
     private final Ticker ticker;
     private final Deque<Long> previousSnapshotIndexes = new ArrayDeque<>();
     private long entryCount;
     private long entryBytes;
+    private long previousIntervalBytes;
+    private long applyNanos;
+    private long intervalStartNanos;
     private long lastBulkEntryNanos;
     private boolean isRequested;
     private boolean hasBulkLoadEnded;
@@ -26,6 +34,11 @@ public final class SnapshotSchedule {
         this.tuning = tuning;
         this.ticker = ticker;
         lastBulkEntryNanos = ticker.read();
+        intervalStartNanos = ticker.read();
+    }
+
+    public synchronized void recordApplyDuration(long durationNanos) {
+        applyNanos += durationNanos;
     }
 
     public synchronized void recordEntry(int sizeBytes) {
@@ -43,7 +56,7 @@ public final class SnapshotSchedule {
     /** Makes a snapshot due if a bulk load has ended, which a restart would have to replay. Returns true once for it. */
     public synchronized boolean detectEndOfBulkLoad() {
         if (hasBulkLoadEnded
-                || entryBytes < tuning.bulkLoadBytes()
+                || previousIntervalBytes + entryBytes < tuning.bulkLoadBytes()
                 || ticker.read() - lastBulkEntryNanos < BULK_LOAD_GAP.toNanos()) {
             return false;
         }
@@ -55,7 +68,9 @@ public final class SnapshotSchedule {
         return isRequested
                 || hasBulkLoadEnded
                 || entryCount >= tuning.snapshotEntryCount()
-                || entryBytes >= tuning.snapshotBytes();
+                || entryBytes >= tuning.snapshotBytes()
+                || (applyNanos >= MAX_APPLY_DURATION.toNanos()
+                        && ticker.read() - intervalStartNanos >= MIN_COST_INTERVAL.toNanos());
     }
 
     /**
@@ -69,6 +84,7 @@ public final class SnapshotSchedule {
             previousSnapshotIndexes.removeFirst();
         }
         long purgeIndex = hasBulkLoadEnded ? index : previousSnapshotIndexes.getFirst();
+        previousIntervalBytes = hasBulkLoadEnded ? 0 : entryBytes;
         resetInterval();
         return purgeIndex;
     }
@@ -76,6 +92,8 @@ public final class SnapshotSchedule {
     public synchronized void resetInterval() {
         entryCount = 0;
         entryBytes = 0;
+        applyNanos = 0;
+        intervalStartNanos = ticker.read();
         isRequested = false;
         hasBulkLoadEnded = false;
     }

@@ -23,6 +23,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.NettyUtils;
@@ -31,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls {@link PeerProtocol} on other replicas. Thread-safe. Futures complete on its event loop. */
 final class PeerClient implements PeerCaller, AutoCloseable {
-    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(50);
+
+    /** A host without power drops connection attempts, and TCP doubles its delay between them. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     /** Long enough for a TLS handshake in a new JVM on an overloaded machine, which would otherwise start over. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
@@ -200,6 +204,7 @@ final class PeerClient implements PeerCaller, AutoCloseable {
                 .channelType(NettyUtils.getSocketChannelClass(eventLoops))
                 .directExecutor()
                 .disableRetry()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .build();
     }
 }

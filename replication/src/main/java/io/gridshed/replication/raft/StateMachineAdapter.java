@@ -106,6 +106,7 @@ final class StateMachineAdapter extends BaseStateMachine {
                     new IllegalStateException("An entry before index=" + entry.getIndex() + " has failed"));
         }
         try {
+            long startNanos = System.nanoTime();
             ByteBuffer data = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
             Envelope envelope = Envelope.decodeEnvelope(data);
             boolean isValid = envelope.term() == entry.getTerm();
@@ -122,7 +123,10 @@ final class StateMachineAdapter extends BaseStateMachine {
             if (isValid) {
                 proposals.completeProposal(envelope, new AppliedEntry(entry.getIndex(), result));
             }
+            long applyNanos = System.nanoTime() - startNanos;
             startSnapshotIfDue();
+            // Recorded last, so that a costly entry such as a first round does not compete with its own snapshot.
+            schedule.recordApplyDuration(applyNanos);
             return CompletableFuture.completedFuture(Message.EMPTY);
         } catch (RuntimeException | Error e) {
             hasApplyFailed = true;

@@ -39,6 +39,35 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void retainsNoBulkLoadThatEndsJustAfterASnapshot() {
+        var schedule = new SnapshotSchedule(Tuning.CONTROL, ticker);
+        schedule.recordEntry(256 << 20);
+        assertThat(schedule.startSnapshot(0, 100)).isZero();
+
+        nowNanos += Duration.ofSeconds(5).toNanos();
+
+        assertThat(schedule.detectEndOfBulkLoad()).isTrue();
+        assertThat(schedule.startSnapshot(100, 101)).isEqualTo(101);
+    }
+
+    @Test
+    void takesASnapshotAfterCostlyEntriesButNotContinuously() {
+        var schedule = new SnapshotSchedule(Tuning.CONTROL, ticker);
+        nowNanos += Duration.ofHours(1).toNanos();
+        schedule.recordApplyDuration(Duration.ofMillis(499).toNanos());
+        assertThat(schedule.isDue()).isFalse();
+        schedule.recordApplyDuration(Duration.ofMillis(1).toNanos());
+        assertThat(schedule.isDue()).isTrue();
+
+        schedule.startSnapshot(0, 2);
+        schedule.recordApplyDuration(Duration.ofSeconds(1).toNanos());
+
+        assertThat(schedule.isDue()).isFalse();
+        nowNanos += Duration.ofMinutes(2).toNanos();
+        assertThat(schedule.isDue()).isTrue();
+    }
+
+    @Test
     void retainsFourIntervalsOfTheReadingsLog() {
         var schedule = new SnapshotSchedule(Tuning.BULK, ticker);
 

@@ -13,6 +13,7 @@ import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,10 @@ import java.util.concurrent.TimeUnit;
 
 /** One node's gRPC channels to the others. A channel is opened on first use and then kept connected. */
 public final class RpcChannels implements NodeChannels {
-    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
+
+    /** A host without power drops connection attempts, and TCP doubles its delay between them. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     private final ClusterConfig config;
     private final ChannelCredentials credentials;
@@ -79,6 +83,7 @@ public final class RpcChannels implements NodeChannels {
                 .proxyDetector(_ -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
