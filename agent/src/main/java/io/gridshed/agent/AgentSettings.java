@@ -11,16 +11,14 @@ import io.gridshed.protocol.message.ReadingChunk;
  * @param sessionCount the number of nodes with which the device keeps a session. With 1, a silent node failure leaves
  *     the device unreachable for up to a keepalive interval.
  * @param keepaliveMillis the interval between syncs of a session; it must be below the router's idle timeout
- * @param maxKeepaliveMillis if above {@code keepaliveMillis}, the device probes its router and lengthens the interval up
- *     to this value, which needs two sessions. That cuts idle traffic by up to the ratio of the two. It is off by
- *     default because a standby cannot be reached during a probe that fails, and the live power measurement ages
- *     with the interval. Turn it on where idle cost matters more; see journal/device-sessions.md.
+ * @param maxKeepaliveMillis the longest interval of a standby, if probes show that the router allows it. The default is
+ *     below a region's {@code presence_timeout}, so that a device whose primary has failed stays present.
  * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
- *     datagrams, and a device notices a failed node that many intervals later.
+ *     datagrams, and a device notices a failed primary that many intervals later. It checks a standby half as often.
  */
 public record AgentSettings(
         int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {
-    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 25_000, 3);
+    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 55_000, 3);
 
     public AgentSettings {
         checkRange("readingIntervalSeconds", readingIntervalSeconds, 1, ReadingChunk.MAX_INTERVAL_SECONDS);

@@ -19,13 +19,15 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     private final RetryPolicy retries;
     private final NodeLinks links;
     private final KeepaliveSchedule keepalives;
+    private final RouterProbe routerProbe;
     private final Handshaker handshaker;
 
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
         this.core = core;
         retries = new RetryPolicy(core.shadow, nowMillis);
         links = new NodeLinks(core, retries, nowMillis);
-        keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
+        keepalives = new KeepaliveSchedule(core.runtime);
+        routerProbe = new RouterProbe(core, nowMillis);
         handshaker = new Handshaker(core, links, connectionId);
         retries.startBurst();
     }
@@ -76,7 +78,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     @Override
     public void restartExchanges(long nowMillis) {
         links.restartExchanges(nowMillis);
-        keepalives.resetInterval(nowMillis);
+        routerProbe.resetInterval(nowMillis);
         retries.startBurst();
     }
 
@@ -171,20 +173,22 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
                 ? Math.clamp(
                         retries.getRepeatMillis(isPrimary),
                         link.deadlineMillis,
-                        scheduleKeepalive(link, link.deadlineMillis))
+                        getNextTurnMillis(link, link.deadlineMillis))
                 : link.deadlineMillis;
     }
 
     private void sendAttempt(NodeLink link, long nowMillis) {
-        if (link.probeDelayMillis > 0) {
-            keepalives.recordProbeFailure();
+        if (link.cause == Cause.KEEPALIVE && link.session != null && !link.session.isExhausted()) {
+            routerProbe.sendProbeIfDue(link.node, link.session, nowMillis);
         }
         if (link.session != null && link.session.isExhausted()) {
             links.resetSession(link, nowMillis);
         }
         DeviceSession session = link.session;
         if (session != null && canSendHeartbeat(link)) {
-            sendHeartbeat(link, session, nowMillis);
+            link.remainingHeartbeatCount--;
+            link.deadlineMillis = getNextTurnMillis(link, nowMillis);
+            link.recordHeartbeat(sendSync(link, session, /* isHeartbeat= */ true, nowMillis), nowMillis);
             return;
         }
         NodeAddress candidateNode = null;
@@ -198,11 +202,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         } else if (session == null) {
             link.recordAttempt(handshaker.sendHello(link, link.node), nowMillis);
         } else {
-            link.probeDelayMillis = links.isFirstStandby(link) ? keepalives.getProbeDelayMillis() : 0;
             link.recordAttempt(sendSync(link, session, /* isHeartbeat= */ false, nowMillis), nowMillis);
         }
         if (link.cause == Cause.KEEPALIVE) {
-            link.remainingHeartbeatCount = core.runtime.settings.heartbeatCount();
+            link.remainingHeartbeatCount = computeHeartbeatCount(link);
             link.deadlineMillis = nowMillis + Limits.REQUEST_LIFETIME_MILLIS;
         } else {
             link.deadlineMillis = nowMillis + links.drawTimeoutMillis();
@@ -214,41 +217,37 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         boolean isPrimary = links.isPrimary(link);
         link.hasPrimaryAttempts = isPrimary;
         var request = core.createSyncRequest(
-                isPrimary, isHeartbeat, retries.roundTrip.getSmoothedMillis(), link.probeDelayMillis, nowMillis);
+                isPrimary,
+                isHeartbeat,
+                retries.roundTrip.getSmoothedMillis(),
+                isPrimary ? core.uploader.peekCarriedReadings() : null,
+                nowMillis);
         int requestNumber = core.runtime.endpoint.writeSync(session, request, core.runtime.output);
         sendOutput(link, MessageKind.SYNC);
         return requestNumber;
     }
 
-    /** A curtailed device needs proof that it is current, and a backlog needs credit. Only a primary's reply has them. */
+    /** A curtailed device needs proof that it is current. A single session must notice its node's failure at once. */
     private boolean canSendHeartbeat(NodeLink link) {
-        // A single session must notice the failure of its node at the next keepalive.
-        if (link.cause != Cause.KEEPALIVE
-                || link.remainingHeartbeatCount == 0
-                || link.probeDelayMillis > 0
-                || links.getCount() == 1) {
-            return false;
-        }
-        return links.isPrimary(link)
-                ? !core.shadow.holdsCurtailment() && !core.uploader.needsCredit()
-                : keepalives.getProbeDelayMillis() == 0;
+        return link.cause == Cause.KEEPALIVE
+                && link.remainingHeartbeatCount > 0
+                && links.getCount() > 1
+                && !(links.isPrimary(link) && (core.shadow.holdsCurtailment() || core.uploader.needsSyncReply()));
     }
 
-    /** An upload refreshes the router's mapping too, so it replaces a heartbeat. The standby reports the status. */
-    private void sendHeartbeat(NodeLink link, DeviceSession session, long nowMillis) {
-        link.remainingHeartbeatCount--;
-        link.deadlineMillis = scheduleKeepalive(link, nowMillis);
-        boolean hasUploaded = links.isPrimary(link) && core.uploader.startCurrentUpload(nowMillis, this);
-        // The upload may have taken the session's last request number.
-        link.wasKeepaliveSkipped = hasUploaded && (!link.wasKeepaliveSkipped || session.isExhausted());
-        if (!link.wasKeepaliveSkipped) {
-            link.recordHeartbeat(sendSync(link, session, /* isHeartbeat= */ true, nowMillis), nowMillis);
-        }
+    /** A standby is checked half as often as the primary, whatever its interval. */
+    private int computeHeartbeatCount(NodeLink link) {
+        AgentSettings settings = core.runtime.settings;
+        int count = settings.heartbeatCount();
+        return links.isPrimary(link) || count == 0
+                ? count
+                : Math.round(2f * (count + 1) * settings.keepaliveMillis() / getIntervalMillis(link)) - 1;
     }
 
     private void receiveSyncReply(NodeLink link, FromNode.SyncResponse response, long nowMillis) {
         long sentMillis = findRequestSentMillis(response);
         if (sentMillis == DeviceAgent.NOT_OUTSTANDING) {
+            routerProbe.receiveResponse(response, nowMillis);
             return;
         }
         response.session().markEstablished();
@@ -266,13 +265,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     private void completeExchange(NodeLink link, long sentMillis, long nowMillis) {
         retries.roundTrip.addSample(nowMillis - sentMillis);
-        int probeDelayMillis = link.probeDelayMillis;
         if (links.recordReply(link, nowMillis)) {
-            link.scheduleExchange(
-                    probeDelayMillis > 0
-                            ? nowMillis + probeDelayMillis + KeepaliveSchedule.MARGIN_MILLIS
-                            : scheduleKeepalive(link, nowMillis));
-            link.probeDelayMillis = probeDelayMillis;
+            link.scheduleExchange(getNextTurnMillis(link, nowMillis));
             link.cause = Cause.KEEPALIVE;
         }
     }
@@ -282,7 +276,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
         if (links.isPrimary(link)) {
             core.shadow.markTokenConfirmed();
-            core.uploader.grantCredit(current.uploadCredit(), nowMillis);
+            core.uploader.receiveSyncReply(current, nowMillis);
         }
         links.reviewNodes(nowMillis);
         if (needsSync) {
@@ -305,20 +299,18 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         core.runtime.endpoint.writeConfirmation(
                 push, new Confirmation(core.readStatus(nowMillis)), core.runtime.output);
         sendOutput(link, MessageKind.CONFIRMATION);
-        if (link.probeDelayMillis > 0 && !link.isAwaitingReply()) {
-            // An earlier push ends the probe without a result, because its confirmation refreshes the mapping.
-            if (link.deadlineMillis - nowMillis <= KeepaliveSchedule.MARGIN_MILLIS * 6 / 5) {
-                keepalives.recordProbeSuccess(link.probeDelayMillis);
-            }
-            link.scheduleExchange(scheduleKeepalive(link, nowMillis));
-        }
         if (needsSync) {
             requestSync(nowMillis);
         }
     }
 
-    private long scheduleKeepalive(NodeLink link, long nowMillis) {
-        return keepalives.scheduleKeepalive(links.getIndex(link), links.getCount(), nowMillis);
+    private long getNextTurnMillis(NodeLink link, long nowMillis) {
+        return keepalives.getNextTurnMillis(links.getIndex(link), links.getCount(), getIntervalMillis(link), nowMillis);
+    }
+
+    /** The primary's interval is fixed, since its syncs are the controller's feedback. */
+    private int getIntervalMillis(NodeLink link) {
+        return links.isPrimary(link) ? core.runtime.settings.keepaliveMillis() : routerProbe.getProvenIntervalMillis();
     }
 
     private void sendOutput(NodeLink link, MessageKind kind) {

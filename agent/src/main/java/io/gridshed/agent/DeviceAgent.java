@@ -134,7 +134,7 @@ public final class DeviceAgent {
     public void notifyLinkUp(long nowMillis) {
         core.advanceTime(nowMillis);
         isLinkUp = true;
-        core.uploader.suspendUploads();
+        core.uploader.restartDraining();
         coap.restartExchanges(nowMillis);
         if (mqtt != null && mqtt.isStarted()) {
             mqtt.restartExchanges(nowMillis);

@@ -6,8 +6,10 @@ import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The part of an agent that does not depend on the transport. */
 final class DeviceCore {
@@ -26,7 +28,7 @@ final class DeviceCore {
         this.platform = platform;
         this.shadow = new ShadowStateMachine(platform);
         this.meter = new IntervalMeter(platform, runtime.settings.readingIntervalSeconds(), nowMillis);
-        this.uploader = new ReadingUploader(platform);
+        this.uploader = new ReadingUploader(platform, runtime.settings);
         this.bootMillis = nowMillis;
         this.nodeList = credentials.bootstrapNodes();
     }
@@ -65,7 +67,11 @@ final class DeviceCore {
     }
 
     SyncRequest createSyncRequest(
-            boolean isPrimary, boolean isHeartbeat, int roundTripMillis, int probeDelayMillis, long nowMillis) {
+            boolean isPrimary,
+            boolean isHeartbeat,
+            int roundTripMillis,
+            @Nullable ReadingChunk readings,
+            long nowMillis) {
         return new SyncRequest(
                 readStatus(nowMillis),
                 isPrimary,
@@ -73,7 +79,7 @@ final class DeviceCore {
                 roundTripMillis,
                 platform.getBufferedReadingCount(),
                 nodeList.getVersion(),
-                probeDelayMillis);
+                readings);
     }
 
     /** Returns whether the device must pull its state. */

@@ -48,7 +48,7 @@ final class MqttConnection implements Transport {
         this.client = client;
         this.binding = new MqttBinding(core.credentials.deviceId());
         this.retries = new RetryPolicy(core.shadow, nowMillis);
-        this.keepalives = new KeepaliveSchedule(core.runtime, nowMillis);
+        this.keepalives = new KeepaliveSchedule(core.runtime);
         // The reply to a request from before a reboot may arrive on the new connection, and must not match.
         this.nextRequestId = core.runtime.random.nextInt(Integer.MAX_VALUE);
         exchange.scheduleExchange(Long.MAX_VALUE);
@@ -129,7 +129,7 @@ final class MqttConnection implements Transport {
                     /* isPrimary= */ true,
                     /* isHeartbeat= */ false,
                     retries.roundTrip.getSmoothedMillis(),
-                    0,
+                    /* readings= */ null,
                     nowMillis);
             publishMessage(MessageKind.SYNC, new Uplink.Sync(nextRequestId, request));
         }
@@ -194,7 +194,11 @@ final class MqttConnection implements Transport {
                 hasCurrentState = true;
                 exchange.clearFailures();
                 boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
-                exchange.scheduleExchange(needsSync ? nowMillis : keepalives.scheduleKeepalive(0, 1, nowMillis));
+                exchange.scheduleExchange(
+                        needsSync
+                                ? nowMillis
+                                : keepalives.getNextTurnMillis(
+                                        0, 1, core.runtime.settings.keepaliveMillis(), nowMillis));
                 core.uploader.grantCredit(current.uploadCredit(), nowMillis);
             }
             case SyncReply.Redirect redirect -> {

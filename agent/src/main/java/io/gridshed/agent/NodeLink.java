@@ -33,14 +33,8 @@ final class NodeLink extends Exchange {
     /** Whether every outstanding sync names the node as the primary and carries the present status. */
     boolean hasPrimaryAttempts;
 
-    /** The probe that the last sync asked for, or 0. */
-    int probeDelayMillis;
-
     /** The keepalives that may still be heartbeats before one must be answered. */
     int remainingHeartbeatCount;
-
-    /** Whether an upload took the place of the last keepalive. */
-    boolean wasKeepaliveSkipped;
 
     NodeLink(NodeAddress node, int remainingHeartbeatCount) {
         this.node = node;
@@ -60,7 +54,6 @@ final class NodeLink extends Exchange {
     @Override
     void scheduleAttempt(long startMillis) {
         super.scheduleAttempt(startMillis);
-        probeDelayMillis = 0;
         cause = Cause.EVENT;
     }
 

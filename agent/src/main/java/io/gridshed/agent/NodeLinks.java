@@ -61,10 +61,6 @@ final class NodeLinks {
         return links[0].equals(link);
     }
 
-    boolean isFirstStandby(NodeLink link) {
-        return links.length > 1 && links[1].equals(link);
-    }
-
     @Nullable
     NodeLink findLink(int sessionNumber) {
         for (NodeLink link : links) {

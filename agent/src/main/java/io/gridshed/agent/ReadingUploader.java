@@ -3,12 +3,15 @@ package io.gridshed.agent;
 import io.gridshed.agent.platform.ReadingBuffer;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.StoredRange;
+import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Drains the reading buffer over any transport, one chunk at a time. A sync reply or a heartbeat starts the uploads, so
+ * Drains the reading buffer over any transport, one chunk at a time. A sync reply starts the uploads, so
  * they are as evenly spread over the fleet as keepalives are.
  */
 final class ReadingUploader {
@@ -19,19 +22,23 @@ final class ReadingUploader {
     /** After this many timeouts, a sync checks that the primary is alive. */
     private static final int ATTEMPTS_PER_SYNC = 3;
 
+    private static final int MAX_CARRIED_COUNT = 6;
     private static final long NO_UPLOAD = -1;
 
     private final ReadingBuffer buffer;
+    private final int maxCarriedCount;
     private long deadlineMillis = Long.MAX_VALUE;
     private long pendingStartMillis = NO_UPLOAD;
     private int attemptCount;
     private int creditReadingCount;
 
-    /** Whether the buffer has held a backlog since it was last empty. Its last few readings are as urgent as the others. */
-    private boolean isDraining;
+    /** Whether the buffer has not been empty since the boot, the link's return or a backlog. */
+    private boolean isDraining = true;
 
-    ReadingUploader(ReadingBuffer buffer) {
+    ReadingUploader(ReadingBuffer buffer, AgentSettings settings) {
         this.buffer = buffer;
+        // With several new readings per sync, each reply would start an upload anyway.
+        maxCarriedCount = settings.readingIntervalSeconds() * 1000 < settings.keepaliveMillis() ? 0 : MAX_CARRIED_COUNT;
     }
 
     long getNextDeadlineMillis(Transport transport) {
@@ -43,8 +50,9 @@ final class ReadingUploader {
                 : deadlineMillis;
     }
 
-    boolean needsCredit() {
-        return hasBacklog() && creditReadingCount == 0;
+    /** Returns whether readings wait for a sync reply to start their upload. */
+    boolean needsSyncReply() {
+        return deadlineMillis == Long.MAX_VALUE && !canCarryReadings();
     }
 
     boolean hasPendingUpload() {
@@ -72,14 +80,35 @@ final class ReadingUploader {
         }
     }
 
-    /** Starts uploading current readings, which need no credit. Returns whether there is a new upload. */
-    boolean startCurrentUpload(long nowMillis, Transport transport) {
-        if (hasPendingUpload() || hasBacklog() || buffer.getBufferedReadingCount() == 0) {
-            return false;
+    /** Returns whether syncs can carry the buffered readings, so that they need no upload. */
+    private boolean canCarryReadings() {
+        return !isDraining && !hasPendingUpload() && buffer.getBufferedReadingCount() <= maxCarriedCount;
+    }
+
+    /** Returns the readings for a sync with the primary, or null. */
+    @Nullable
+    ReadingChunk peekCarriedReadings() {
+        return canCarryReadings() && buffer.getBufferedReadingCount() > 0 ? buffer.peekReadings(maxCarriedCount) : null;
+    }
+
+    /**
+     * Takes the reply to a sync that may have carried readings. The newest of them waits for the next reply. If more
+     * remain, the node has refused them or is not the one that stored them, and an upload finds out.
+     */
+    void receiveSyncReply(SyncReply.Current reply, long nowMillis) {
+        StoredRange stored = reply.storedRange();
+        if (stored != null) {
+            buffer.removeReadings(stored.firstIntervalStartMillis(), stored.readingCount());
         }
-        deadlineMillis = nowMillis;
-        advanceTime(nowMillis, transport);
-        return true;
+        if (!canCarryReadings() || buffer.getBufferedReadingCount() > 1) {
+            grantCredit(reply.uploadCredit(), nowMillis);
+        }
+    }
+
+    /** Makes the next sync reply start the upload of everything, because the device's link has returned. */
+    void restartDraining() {
+        suspendUploads();
+        isDraining = true;
     }
 
     boolean isDraining() {

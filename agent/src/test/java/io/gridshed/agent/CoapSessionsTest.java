@@ -331,16 +331,25 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"30000, 25000", "70000, 50000", "180000, 100000"})
-    void lengthensKeepaliveAsFarAsTheRouterAllows(int routerTimeoutMillis, int expectedIntervalMillis) {
-        createWorld(1, SETTINGS.withKeepaliveMillis(25_000, 100_000).withHeartbeatCount(0));
+    @CsvSource({
+        "true, 30000, 25000",
+        "true, 80000, 35000",
+        "true, 110000, 45000",
+        "true, 180000, 55000",
+        "false, 180000, 25000"
+    })
+    void lengthensStandbyKeepaliveAsFarAsTheRouterAllows(
+            boolean hasProbeSocket, int routerTimeoutMillis, int expectedIntervalMillis) {
+        home.hasProbeSocket = hasProbeSocket;
         home.routerTimeoutMillis = routerTimeoutMillis;
         connectHome();
-        network.runFor(1_000_000);
-        int syncCount = home.completedSyncCount;
-        network.runFor(1_000_000);
+        network.runFor(500_000);
+        region.getNodes().forEach(node -> node.receivedKinds.clear());
+        network.runFor(25L * expectedIntervalMillis);
 
-        assertThat(home.completedSyncCount - syncCount).isEqualTo(1_000_000 / expectedIntervalMillis);
+        assertThat(region.getNode(0).countReceived(MessageKind.SYNC)).isEqualTo(expectedIntervalMillis / 1000);
+        assertThat(region.getNode(1).countReceived(MessageKind.SYNC)).isEqualTo(25);
+        assertThat(home.expiredMappingCount).isZero();
         region.setCurtailment();
         pushFromPrimary();
         assertThat(hasConfirmedDesired()).isTrue();

@@ -27,7 +27,10 @@ class ReadingsTest extends AgentTestBase {
                 .containsExactly(
                         new Reading(GRID_MILLIS + 60_000, INTERVAL_WATT_HOURS, 30, applied),
                         new Reading(GRID_MILLIS + 120_000, INTERVAL_WATT_HOURS, 60, applied));
+        // The reply to the next keepalive acknowledges the last one.
+        network.runFor(25_000);
         assertThat(home.getBufferedReadingCount()).isZero();
+        assertThat(countReceived(MessageKind.UPLOAD)).isZero();
         assertThat(countReceived(MessageKind.BACKLOG_UPLOAD)).isZero();
     }
 

@@ -36,17 +36,20 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     TestNode mqttNode;
     boolean isOnline = true;
     boolean blocksUdp;
+    boolean hasProbeSocket;
     boolean failsToStore;
     long routerTimeoutMillis = 30_000;
     int driftPpm;
     int completedSyncCount;
     int sentDatagramCount;
+    int expiredMappingCount;
 
     private final TestNetwork network;
     private final AgentRuntime runtime;
     private final DeviceCredentials credentials;
     private final Map<NodeAddress, Long> lastSentMillis = new HashMap<>();
     private MqttTransport mqtt;
+    private long probeSentMillis;
     private long bootMillis;
     private long meterReadMillis;
     private long scheduledMillis;
@@ -98,6 +101,17 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
         if (isOnline && network.nowMillis - lastSentMillis.getOrDefault(source, 0L) <= routerTimeoutMillis) {
             callAgent(now -> agent.receiveDatagram(datagram, 0, datagram.length, now));
         }
+    }
+
+    void receiveProbeReply(byte[] datagram) {
+        if (isOnline && network.nowMillis - probeSentMillis <= routerTimeoutMillis) {
+            callAgent(now -> agent.receiveDatagram(datagram, 0, datagram.length, now));
+        }
+    }
+
+    @Override
+    public boolean hasProbeSocket() {
+        return hasProbeSocket;
     }
 
     void deliverPublication(TestNode source, Publication publication) {
@@ -166,7 +180,14 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         if (isOnline && !blocksUdp) {
             sentDatagramCount++;
-            lastSentMillis.put(node, network.nowMillis);
+            if (kind == MessageKind.PROBE) {
+                probeSentMillis = network.nowMillis;
+            } else {
+                Long previousMillis = lastSentMillis.put(node, network.nowMillis);
+                if (previousMillis != null && network.nowMillis - previousMillis > routerTimeoutMillis) {
+                    expiredMappingCount++;
+                }
+            }
             byte[] bytes = datagram.toByteArray();
             network.transmitDatagram(
                     /* isUplink= */ true,

@@ -4,6 +4,9 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.mqtt.Downlink;
@@ -102,6 +105,12 @@ final class TestNode {
                     sendOutput();
                 }
             }
+            case FromDevice.Probe probe -> {
+                endpoint.writeSyncReply(probe.handle(), 0, SyncReply.KEEPALIVE_ACK, output);
+                byte[] reply = output.toByteArray();
+                region.network.scheduleTask(
+                        region.network.nowMillis + probe.delayMillis(), () -> home.receiveProbeReply(reply));
+            }
             case FromDevice.Upload upload -> {
                 endpoint.writeUploadReply(upload.handle(), 0, region.storeChunk(upload.chunk()), output);
                 sendOutput();
@@ -153,9 +162,7 @@ final class TestNode {
     private SyncReply answerSync(SyncRequest request) {
         isPrimary = request.isPrimary();
         region.lastStatus = request.status();
-        if (request.probeDelayMillis() > 0) {
-            region.network.scheduleTask(region.network.nowMillis + request.probeDelayMillis(), this::pushDesired);
-        }
+        StoredRange storedRange = request.readings() == null ? null : storeCarriedReadings(request.readings());
         if (region.redirectTarget != null) {
             return new SyncReply.Redirect(region.redirectTarget);
         }
@@ -164,8 +171,25 @@ final class TestNode {
         }
         NodeList nodeList = request.nodeListVersion() == region.nodeList.getVersion() ? null : region.nodeList;
         return isPrimary
-                ? new SyncReply.Current(region.getTimeMillis(), region.createCommand(), region.credit, nodeList)
+                ? new SyncReply.Current(
+                        region.getTimeMillis(),
+                        region.createCommand(),
+                        region.credit,
+                        nodeList,
+                        region.requestIntervalMillis,
+                        storedRange)
                 : SyncReply.KEEPALIVE_ACK;
+    }
+
+    /** Acknowledges only what an earlier sync stored. */
+    private StoredRange storeCarriedReadings(ReadingChunk chunk) {
+        List<Reading> readings = chunk.toReadings();
+        int storedCount = (int)
+                readings.stream().takeWhile(region.storedReadings::contains).count();
+        if (region.acceptsReadings) {
+            region.storedReadings.addAll(readings.subList(storedCount, readings.size()));
+        }
+        return storedCount == 0 ? null : new StoredRange(chunk.getFirstIntervalStartMillis(), storedCount);
     }
 
     private void sendOutput() {

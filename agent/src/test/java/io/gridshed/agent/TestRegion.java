@@ -28,6 +28,7 @@ final class TestRegion {
     UploadCredit credit = new UploadCredit(1000, 0);
     DeviceStatus lastStatus;
     boolean acceptsReadings = true;
+    int requestIntervalMillis;
     long clockOffsetMillis;
 
     TestRegion(TestNetwork network, String... hosts) {

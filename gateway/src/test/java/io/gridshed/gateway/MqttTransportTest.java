@@ -59,7 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MqttTransportTest {
     private static final MqttBinding BINDING = new MqttBinding(MemoryControlLog.getDeviceId(0));
     private static final Uplink SYNC =
-            new Uplink.Sync(77, new SyncRequest(createStatus(SequenceNumber.ZERO), true, false, 0, 0, 0, 0));
+            new Uplink.Sync(77, new SyncRequest(createStatus(SequenceNumber.ZERO), true, false, 0, 0, 0, null));
 
     private final List<Client> clients = new ArrayList<>();
     private LoopbackCell cell;

@@ -2,7 +2,6 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.agent.AgentSettings;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -136,11 +135,14 @@ class PushTest {
         cell.unreachableDeviceCount = 0;
         cell.transmissions.clear();
 
+        // The primary's reply is late, so that the device asks its standby too.
+        cell.addedDelayMillis = 400;
         device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
-        cell.runFor(500);
+        cell.runFor(1500);
 
         assertThat(cell.transmissions)
                 .filteredOn(transmission -> transmission.deviceIndex() == DEVICE_COUNT - 1)
+                .filteredOn(transmission -> transmission.message() instanceof FromNode.SyncResponse)
                 .filteredOn(Transmission::isCurtailment)
                 .extracting(Transmission::nodeIndex)
                 .satisfies(nodeIndexes -> assertThat(Set.copyOf(nodeIndexes)).hasSize(2));
@@ -211,15 +213,6 @@ class PushTest {
         assertThat(cell.devices)
                 .allMatch(device -> device.agent.getAppliedSequenceNumber().index()
                         == cell.log.getCommittedState().getAppliedIndex());
-    }
-
-    @Test
-    void answersKeepaliveProbeWithDelayedPush() {
-        var cell = new SimulatedCell(5, AgentSettings.DEFAULTS.withKeepaliveMillis(25_000, 60_000), Map.of());
-
-        cell.runFor(200_000);
-
-        assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isGreaterThanOrEqualTo(5);
     }
 
     private static long countReachedWithFailedNode(String pushMode) {

@@ -11,6 +11,7 @@ import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
@@ -85,7 +86,21 @@ public final class RandomMessages {
                 drawDelay(),
                 drawInt(Integer.MAX_VALUE),
                 random.nextInt(),
-                drawDelay());
+                random.nextBoolean() ? null : drawCurrentChunk());
+    }
+
+    /** Returns a reply with the optional fields, which only CoAP has. */
+    public SyncReply drawAcknowledgingReply() {
+        var range = new StoredRange(drawTime(), 1 + drawInt(UploadCredit.MAX_CURRENT_READING_COUNT - 1));
+        return new SyncReply.Current(drawTime(), drawCommand(), drawCredit(), null, drawDelay(), range);
+    }
+
+    private ReadingChunk drawCurrentChunk() {
+        ReadingChunk chunk = drawChunk();
+        int readingCount = Math.min(chunk.getReadingCount(), UploadCredit.MAX_CURRENT_READING_COUNT);
+        return ReadingChunk.encodeAll(
+                        chunk.getIntervalSeconds(), chunk.toReadings().subList(0, readingCount))
+                .getFirst();
     }
 
     public SyncReply drawSyncReply() {

@@ -8,7 +8,10 @@ public enum MessageKind {
     SYNC,
     CONFIRMATION,
     UPLOAD,
-    BACKLOG_UPLOAD;
+    BACKLOG_UPLOAD,
+
+    /** Leaves through the second socket; see {@link DatagramOutput#hasProbeSocket}. */
+    PROBE;
 
     /** Returns the UDP port to which a datagram of this kind goes. */
     public int selectUdpPort(NodeAddress node) {

@@ -11,17 +11,20 @@ import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.Responder;
 import io.gridshed.gateway.shard.SessionReplacements;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DeviceKeySource;
 import io.gridshed.protocol.session.FromDevice;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.session.ProcessSecret;
 import io.gridshed.protocol.session.ReleaseTokenIssuer;
+import io.gridshed.protocol.session.RequestHandle;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -98,7 +101,10 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender.createCopy());
             case FromDevice.PushResponse response ->
                 shard.handleConfirmation(deviceIndex, keyGenerations.get(slot), response.confirmation());
-            case FromDevice.Upload upload -> handleUpload(deviceIndex, upload, sender.createCopy());
+            case FromDevice.Upload upload -> handleUpload(deviceIndex, slot, upload, sender.createCopy());
+            case FromDevice.Probe probe ->
+                shard.handleProbe(
+                        deviceIndex, probe.delayMillis(), createResponder(probe.handle(), sender.createCopy()));
             case FromDevice.Rejection.NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
                 if (isAfterBarrier || barriers.hasCaughtUp() || !header.isUrgentHandshake()) {
@@ -173,7 +179,10 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
-    private void handleUpload(int deviceIndex, FromDevice.Upload upload, PeerAddress sender) {
+    private void handleUpload(int deviceIndex, int slot, FromDevice.Upload upload, PeerAddress sender) {
+        if (upload.isNewest()) {
+            addresses.setAddress(slot, sender);
+        }
         shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
             if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
                 sendWritten(sender, writeDeadlineNanos);
@@ -190,11 +199,15 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                 keyGenerations.get(slot),
                 sync.request(),
                 sync.isNewest() ? this : null,
-                (reply, writeDeadlineNanos) -> {
-                    if (endpoint.writeSyncReply(sync.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
-                        sendWritten(sender, writeDeadlineNanos);
-                    }
-                });
+                createResponder(sync.handle(), sender));
+    }
+
+    private Responder<SyncReply> createResponder(RequestHandle handle, PeerAddress sender) {
+        return (reply, writeDeadlineNanos) -> {
+            if (endpoint.writeSyncReply(handle, getCheckedSlot(handle.deviceIndex()), reply, writer)) {
+                sendWritten(sender, writeDeadlineNanos);
+            }
+        };
     }
 
     /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */

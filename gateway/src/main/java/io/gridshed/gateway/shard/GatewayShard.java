@@ -4,6 +4,7 @@ import io.gridshed.core.observation.DenseSlots;
 import io.gridshed.gateway.shard.WeightedRoundRobin.TrafficClass;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadReply;
@@ -56,6 +57,8 @@ public final class GatewayShard implements Worker {
     private final PushScheduler pushes;
     private final SyncResponder syncs;
     private final UploadBatcher uploads;
+    private final SyncReadings syncReadings;
+    private final ProbeResponder probes;
     private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
     private long nowMillis;
@@ -85,6 +88,8 @@ public final class GatewayShard implements Worker {
         optOuts = handlers.optOuts();
         syncs = handlers.syncs();
         uploads = handlers.uploads();
+        syncReadings = new SyncReadings(uploads);
+        probes = new ProbeResponder(clock, counters);
         deferredRequests = new DeferredRequests(barriers, counters);
         trafficClasses = new WeightedRoundRobin(
                 new TrafficClass(RELEASE_WEIGHT, pushes::sendReleases),
@@ -122,6 +127,7 @@ public final class GatewayShard implements Worker {
         budget.advanceTo(nowMillis, pushes.canSendPush());
         applyShadowChanges();
         pushes.advanceTo(nowMillis);
+        probes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
         recorder.publishDigestIfDue(nowMillis);
@@ -169,14 +175,24 @@ public final class GatewayShard implements Worker {
             return;
         }
         counters.incrementCount(GatewayCounter.SYNCS);
+        int slot = slots.getSlot(deviceIndex);
         if (link != null) {
-            int slot = slots.getSlot(deviceIndex);
             pushes.handleDeviceContact(slot);
             sessions.recordSync(slot, request, link, nowMillis);
-            pushes.scheduleProbe(slot, request.probeDelayMillis());
         }
         recorder.recordStatus(deviceIndex, request.status());
-        syncs.addRequest(deviceIndex, request, responder, nowMillis);
+        ReadingChunk readings = request.readings();
+        StoredRange storedRange = readings == null
+                ? null
+                : syncReadings.addReadings(deviceIndex, slot, readings, request.isHeartbeat(), nowMillis);
+        syncs.addRequest(deviceIndex, request, storedRange, responder, nowMillis);
+    }
+
+    /** Answers after {@code delayMillis}, unless the device has sent another probe by then. */
+    public void handleProbe(int deviceIndex, int delayMillis, Responder<SyncReply> responder) {
+        if (tryAdmitRequest(deviceIndex)) {
+            probes.addProbe(slots.getSlot(deviceIndex), delayMillis, responder);
+        }
     }
 
     /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */

@@ -8,12 +8,14 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
 final class SyncResponder {
@@ -32,6 +34,7 @@ final class SyncResponder {
     private record PendingSync(
             int deviceIndex,
             SyncRequest request,
+            @Nullable StoredRange storedRange,
             Responder<SyncReply> responder,
             long barrierNumber,
             long deadlineMillis) {}
@@ -75,7 +78,12 @@ final class SyncResponder {
         nodeList = Objects.requireNonNull(nodeLists.byRegion().get(nodeLists.ownRegion()));
     }
 
-    void addRequest(int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long nowMillis) {
+    void addRequest(
+            int deviceIndex,
+            SyncRequest request,
+            @Nullable StoredRange storedRange,
+            Responder<SyncReply> responder,
+            long nowMillis) {
         if (isKeepalive(deviceIndex, request)) {
             if (!request.isHeartbeat()) {
                 responder.sendReply(SyncReply.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
@@ -83,7 +91,7 @@ final class SyncResponder {
         } else if (pendingSyncs.size() >= MAX_PENDING_COUNT) {
             sendUnavailable(responder);
         } else {
-            awaitNextBarrier(deviceIndex, request, responder, nowMillis + BARRIER_TIMEOUT_MILLIS);
+            awaitNextBarrier(deviceIndex, request, storedRange, responder, nowMillis + BARRIER_TIMEOUT_MILLIS);
         }
     }
 
@@ -112,7 +120,12 @@ final class SyncResponder {
             if (isExpired) {
                 sendUnavailable(sync.responder());
             } else {
-                awaitNextBarrier(sync.deviceIndex(), sync.request(), sync.responder(), sync.deadlineMillis());
+                awaitNextBarrier(
+                        sync.deviceIndex(),
+                        sync.request(),
+                        sync.storedRange(),
+                        sync.responder(),
+                        sync.deadlineMillis());
             }
         }
         return handledCount > 0;
@@ -160,7 +173,8 @@ final class SyncResponder {
                 new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
                 credit,
                 request.nodeListVersion() == nodeList.getVersion() ? null : nodeList,
-                grants.budget().computeRequestIntervalMillis(sessions.getSessionCount()));
+                grants.budget().computeRequestIntervalMillis(sessions.getSessionCount()),
+                sync.storedRange());
         sync.responder()
                 .sendReply(
                         reply,
@@ -188,9 +202,13 @@ final class SyncResponder {
     }
 
     private void awaitNextBarrier(
-            int deviceIndex, SyncRequest request, Responder<SyncReply> responder, long deadlineMillis) {
-        pendingSyncs.addLast(
-                new PendingSync(deviceIndex, request, responder, barriers.getNextNumber(), deadlineMillis));
+            int deviceIndex,
+            SyncRequest request,
+            @Nullable StoredRange storedRange,
+            Responder<SyncReply> responder,
+            long deadlineMillis) {
+        pendingSyncs.addLast(new PendingSync(
+                deviceIndex, request, storedRange, responder, barriers.getNextNumber(), deadlineMillis));
     }
 
     private void sendUnavailable(Responder<SyncReply> responder) {

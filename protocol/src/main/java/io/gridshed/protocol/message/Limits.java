@@ -16,6 +16,9 @@ public final class Limits {
     /** No timeout of a device is longer, so a node drops a request that has waited this long. */
     public static final int REQUEST_LIFETIME_MILLIS = 3_000;
 
+    /** The longest delay that a router probe can request of a node. */
+    public static final int MAX_PROBE_DELAY_MILLIS = 400_000;
+
     private Limits() {}
 
     /** Throws {@link IllegalArgumentException} if {@code value} is outside the closed range. */

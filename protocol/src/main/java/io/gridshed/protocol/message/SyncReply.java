@@ -13,16 +13,18 @@ public sealed interface SyncReply {
      * @param nodeList the region's nodes, or null if the request named the present version
      * @param requestIntervalMillis the grant: over CoAP, the device may repeat one request per interval; 0 keeps the
      *     last grant
+     * @param storedRange the request's readings that are durable, or null for none
      */
     record Current(
             long regionTimeMillis,
             Command command,
             UploadCredit uploadCredit,
             @Nullable NodeList nodeList,
-            int requestIntervalMillis)
+            int requestIntervalMillis,
+            @Nullable StoredRange storedRange)
             implements SyncReply {
         public Current(long regionTimeMillis, Command command, UploadCredit uploadCredit, @Nullable NodeList nodeList) {
-            this(regionTimeMillis, command, uploadCredit, nodeList, 0);
+            this(regionTimeMillis, command, uploadCredit, nodeList, 0, null);
         }
 
         public Current {

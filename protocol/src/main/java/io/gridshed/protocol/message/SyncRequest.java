@@ -1,5 +1,7 @@
 package io.gridshed.protocol.message;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A device's request for its desired state and the region time. It is also the keepalive of a session.
  *
@@ -9,8 +11,8 @@ package io.gridshed.protocol.message;
  * @param roundTripMillis the device's smoothed round-trip time, for the node's retransmission timeout; 0 if unknown
  * @param bufferedReadingCount the number of unacknowledged readings
  * @param nodeListVersion {@link NodeList#getVersion()} of the list that the device holds
- * @param probeDelayMillis if positive, asks the node to push the desired state once after this delay, confirmed or not,
- *     so that the device learns whether its router keeps an idle mapping that long; a node may ignore it
+ * @param readings over CoAP, the oldest unacknowledged readings. The node stores them without delaying its reply, and
+ *     acknowledges them in the reply to a later sync that repeats them.
  */
 public record SyncRequest(
         DeviceStatus status,
@@ -19,11 +21,10 @@ public record SyncRequest(
         int roundTripMillis,
         int bufferedReadingCount,
         int nodeListVersion,
-        int probeDelayMillis) {
+        @Nullable ReadingChunk readings) {
 
     public SyncRequest {
         Limits.checkRange("roundTripMillis", roundTripMillis, 0, Limits.MAX_DELAY_MILLIS);
         Limits.checkRange("bufferedReadingCount", bufferedReadingCount, 0, Integer.MAX_VALUE);
-        Limits.checkRange("probeDelayMillis", probeDelayMillis, 0, Limits.MAX_DELAY_MILLIS);
     }
 }

@@ -60,7 +60,7 @@ final class UplinkJson {
                         json.getInt("round_trip_ms", 0),
                         json.getInt("buffered_reading_count", 0),
                         (int) json.getLong("node_list_version", 0),
-                        0));
+                        /* readings= */ null));
     }
 
     static JsonObjectWriter encodeChunk(ReadingChunk chunk) {

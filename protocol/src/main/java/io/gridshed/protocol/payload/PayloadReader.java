@@ -7,7 +7,9 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
@@ -15,6 +17,7 @@ import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the payloads of the CoAP binding. Invalid bytes throw {@link MalformedMessageException}. Unknown flag bits and
@@ -62,7 +65,11 @@ public final class PayloadReader {
                 readDelay(input, "roundTripMillis"),
                 readInt(input, "bufferedReadingCount"),
                 (int) input.readBigEndian(Integer.BYTES),
-                readDelay(input, "probeDelayMillis"));
+                readSyncReadings(input));
+    }
+
+    public static int readProbeDelay(ByteReader input) {
+        return input.readInt("delayMillis", Limits.MAX_PROBE_DELAY_MILLIS);
     }
 
     public static SyncReply readSyncReply(ByteReader input) {
@@ -121,7 +128,19 @@ public final class PayloadReader {
                 command,
                 credit,
                 nodes.isEmpty() ? null : NodeList.parseNodes(nodes),
-                requestIntervalMillis);
+                requestIntervalMillis,
+                readStoredRange(input));
+    }
+
+    private static @Nullable StoredRange readStoredRange(ByteReader input) {
+        int storedCount = input.getRemaining() == 0 ? 0 : readInt(input, "storedCount");
+        return storedCount == 0 ? null : new StoredRange(readTime(input, "firstIntervalStartMillis"), storedCount);
+    }
+
+    private static @Nullable ReadingChunk readSyncReadings(ByteReader input) {
+        var _ = readDelay(input, "reserved");
+        int length = input.getRemaining() == 0 ? 0 : input.readInt("readings length", ReadingChunk.MAX_ENCODED_LENGTH);
+        return length == 0 ? null : ReadingChunk.parseChunk(input.getArray(), input.skipBytes(length), length);
     }
 
     private static String readNodeListText(ByteReader input) {

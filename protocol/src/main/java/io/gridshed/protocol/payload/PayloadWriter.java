@@ -5,7 +5,9 @@ import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.message.UploadCredit;
@@ -55,7 +57,11 @@ public final class PayloadWriter {
                 .writeVarint(request.roundTripMillis())
                 .writeVarint(request.bufferedReadingCount())
                 .writeBigEndian(request.nodeListVersion(), Integer.BYTES)
-                .writeVarint(request.probeDelayMillis());
+                .writeVarint(0); // Reserved.
+        ReadingChunk readings = request.readings();
+        if (readings != null) {
+            output.writeVarint(readings.getEncoded().length).writeBytes(readings.getEncoded());
+        }
     }
 
     public static void writeSyncReply(ByteWriter output, SyncReply reply) {
@@ -66,8 +72,12 @@ public final class PayloadWriter {
                 writeUploadCredit(output, current.uploadCredit());
                 NodeList nodeList = current.nodeList();
                 output.writeString(nodeList == null ? "" : nodeList.toString());
-                if (current.requestIntervalMillis() > 0) {
+                StoredRange stored = current.storedRange();
+                if (current.requestIntervalMillis() > 0 || stored != null) {
                     output.writeVarint(current.requestIntervalMillis());
+                }
+                if (stored != null) {
+                    output.writeVarint(stored.readingCount()).writeVarint(stored.firstIntervalStartMillis());
                 }
             }
             case SyncReply.KeepaliveAck _ -> output.writeByte(PayloadCodes.REPLY_KEEPALIVE_ACK);

@@ -98,12 +98,20 @@ public final class DeviceEndpoint {
     /** Returns the request number, which increases within a session. */
     public int writeSync(DeviceSession session, SyncRequest request, ByteWriter output) {
         int requestNumber = session.takeRequestNumber();
-        int plaintextOffset = beginRequest(session, KIND_SYNC, requestNumber, output);
+        int plaintextOffset = beginRequest(session, KIND_SYNC, SessionFormat.SYNC_PATH, requestNumber, output);
         PayloadWriter.writeSyncRequest(output, request);
         while (output.getLength() + AesCcm.TAG_LENGTH < ReleaseTokenIssuer.FULL_REJECTION_LENGTH) {
             output.writeByte(0);
         }
         cipher.protectRequest(session.context, requestNumber, output, plaintextOffset);
+        return requestNumber;
+    }
+
+    /** Returns the request number. The answer is a {@link FromNode.SyncResponse} with that number. */
+    public int writeProbe(DeviceSession session, int delayMillis, ByteWriter output) {
+        int requestNumber = session.takeRequestNumber();
+        int plaintextOffset = beginRequest(session, KIND_SYNC, SessionFormat.PROBE_PATH, requestNumber, output);
+        cipher.protectRequest(session.context, requestNumber, output.writeVarint(delayMillis), plaintextOffset);
         return requestNumber;
     }
 
@@ -253,13 +261,14 @@ public final class DeviceEndpoint {
     private int writeReadings(
             DeviceSession session, OscoreContext context, int kind, ReadingChunk chunk, ByteWriter output) {
         int requestNumber = session.takeRequestNumber();
-        int plaintextOffset = beginRequest(session, kind, requestNumber, output);
+        int plaintextOffset = beginRequest(session, kind, SessionFormat.READINGS_PATH, requestNumber, output);
         cipher.protectRequest(context, requestNumber, output.writeBytes(chunk.getEncoded()), plaintextOffset);
         return requestNumber;
     }
 
     /** Writes a request up to its payload, and returns the offset of the plaintext. */
-    private static int beginRequest(DeviceSession session, int kind, int requestNumber, ByteWriter output) {
+    private static int beginRequest(
+            DeviceSession session, int kind, byte[] path, int requestNumber, ByteWriter output) {
         OscoreContext context = session.context;
         int messageId = (int) context.commonIvHigh() + requestNumber;
         writeRequestHeader(OscoreId.getValue(context.recipientId()), kind, requestNumber, messageId, output);
@@ -267,7 +276,6 @@ public final class DeviceEndpoint {
         OscoreOption.writeOption(
                 output, 0, requestNumber, context.senderId(), needsIdContext ? session.idContext : null);
         int plaintextOffset = output.getLength();
-        byte[] path = kind == KIND_SYNC ? SessionFormat.SYNC_PATH : SessionFormat.READINGS_PATH;
         Coap.writePathAndMarker(output.writeByte(Coap.CODE_POST), path);
         return plaintextOffset;
     }

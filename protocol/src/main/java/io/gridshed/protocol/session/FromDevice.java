@@ -15,8 +15,11 @@ public sealed interface FromDevice {
      */
     record Sync(RequestHandle handle, SyncRequest request, boolean isNewest) implements FromDevice {}
 
-    /** Current readings on the device port, not a replay. */
-    record Upload(RequestHandle handle, ReadingChunk chunk) implements FromDevice {}
+    /** Current readings on the device port, not a replay. {@code isNewest} is as in {@link Sync}. */
+    record Upload(RequestHandle handle, ReadingChunk chunk, boolean isNewest) implements FromDevice {}
+
+    /** A request for a keepalive acknowledgement after a delay. Its source is not the address of the session. */
+    record Probe(RequestHandle handle, int delayMillis) implements FromDevice {}
 
     /** Readings on the backlog port. It may be a replay, which the store's deduplication makes harmless. */
     record BacklogUpload(RequestHandle handle, ReadingChunk chunk, OscoreContext context) implements FromDevice {}

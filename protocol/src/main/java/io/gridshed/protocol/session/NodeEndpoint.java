@@ -133,7 +133,13 @@ public final class NodeEndpoint {
         }
         if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)) {
             return new FromDevice.Upload(
-                    header.createHandle(serverNonce), ReadingChunk.parseChunk(inner.openPayload()));
+                    header.createHandle(serverNonce),
+                    ReadingChunk.parseChunk(inner.openPayload()),
+                    ReplayWindow.isHighest(window, partialIv));
+        }
+        if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.PROBE_PATH)) {
+            return new FromDevice.Probe(
+                    header.createHandle(serverNonce), PayloadReader.readProbeDelay(inner.openPayload()));
         }
         return Rejection.MALFORMED;
     }

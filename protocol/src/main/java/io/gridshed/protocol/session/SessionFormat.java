@@ -10,6 +10,7 @@ final class SessionFormat {
     static final byte[] HELLO_PATH = encodeAscii("hello");
     static final byte[] SYNC_PATH = encodeAscii("sync");
     static final byte[] READINGS_PATH = encodeAscii("readings");
+    static final byte[] PROBE_PATH = encodeAscii("probe");
     static final byte[] DESIRED_PATH = encodeAscii("desired");
 
     static final byte[] SESSION_SALT = new byte[0];

@@ -31,7 +31,7 @@ class MqttBindingTest {
                 request.roundTripMillis(),
                 request.bufferedReadingCount(),
                 request.nodeListVersion(),
-                0);
+                null);
         for (Uplink message : List.of(
                 new Uplink.Sync(random.drawInt(Integer.MAX_VALUE), primaryRequest),
                 new Uplink.PushResponse(new Confirmation(random.drawStatus())),

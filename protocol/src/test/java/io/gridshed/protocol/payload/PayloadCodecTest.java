@@ -26,6 +26,8 @@ class PayloadCodecTest {
         checkCodec(random, random.drawStatus(), PayloadWriter::writeDeviceStatus, PayloadReader::readDeviceStatus);
         checkCodec(random, random.drawSyncRequest(), PayloadWriter::writeSyncRequest, PayloadReader::readSyncRequest);
         checkCodec(random, random.drawSyncReply(), PayloadWriter::writeSyncReply, PayloadReader::readSyncReply);
+        checkCodec(
+                random, random.drawAcknowledgingReply(), PayloadWriter::writeSyncReply, PayloadReader::readSyncReply);
         checkCodec(random, random.drawUploadReply(), PayloadWriter::writeUploadReply, PayloadReader::readUploadReply);
     }
 
@@ -44,7 +46,7 @@ class PayloadCodecTest {
     @Test
     void carriesGrantAfterTheRequiredFieldsOfReply() {
         var random = new RandomMessages(1);
-        var reply = new SyncReply.Current(1000, random.drawCommand(), UploadCredit.NONE, null, 20_000);
+        var reply = new SyncReply.Current(1000, random.drawCommand(), UploadCredit.NONE, null, 20_000, null);
         checkCodec(random, reply, PayloadWriter::writeSyncReply, PayloadReader::readSyncReply);
     }
 

@@ -137,6 +137,7 @@ final class FuzzSession {
         return List.of(
                 hello,
                 writeDatagram(() -> device.writeSync(session, random.drawSyncRequest(), output)),
+                writeDatagram(() -> device.writeProbe(session, 115_000, output)),
                 writeDatagram(() -> device.writeUpload(session, CHUNK, output)),
                 writeDatagram(() ->
                         device.writeBacklogUpload(session, SessionFixture.DEVICE_KEY, random.drawChunk(), output)),
@@ -163,6 +164,7 @@ final class FuzzSession {
                         SessionFormat.SYNC_PATH,
                         writer -> PayloadWriter.writeSyncRequest(writer, random.drawSyncRequest())),
                 createRequestInput(0, Coap.CODE_POST, SessionFormat.READINGS_PATH, writer -> writer.writeBytes(chunk)),
+                createRequestInput(0, Coap.CODE_POST, SessionFormat.PROBE_PATH, writer -> writer.writeVarint(115_000)),
                 createRequestInput(1, Coap.CODE_POST, SessionFormat.READINGS_PATH, writer -> writer.writeBytes(chunk)),
                 createResponseInput(2, writer -> PayloadWriter.writeDeviceStatus(writer, random.drawStatus())));
     }
@@ -175,6 +177,7 @@ final class FuzzSession {
                         SessionFormat.DESIRED_PATH,
                         writer -> PayloadWriter.writeCommand(writer, random.drawCommand())),
                 createResponseInput(1, writer -> PayloadWriter.writeSyncReply(writer, random.drawSyncReply())),
+                createResponseInput(1, writer -> PayloadWriter.writeSyncReply(writer, random.drawAcknowledgingReply())),
                 createResponseInput(2, writer -> PayloadWriter.writeUploadReply(writer, random.drawUploadReply())));
     }
 

@@ -51,7 +51,7 @@ class ProtocolDocumentTest {
             80,
             2,
             NODES.getVersion(),
-            0);
+            null);
     private static final SyncReply REPLY = new SyncReply.Current(
             NOW_MILLIS, new Command(DesiredState.createIdle(IDLE), NOW_MILLIS + 10_000), UploadCredit.NONE, null);
     private static final Command COMMAND = new Command(

@@ -30,7 +30,7 @@ public final class SessionBenchmark {
     private static final SequenceNumber APPLIED = new SequenceNumber(1, 5000);
     private static final DeviceStatus STATUS =
             new DeviceStatus(APPLIED, true, false, 0, 9_000_000_000L, 86_400_000, 1600);
-    private static final SyncRequest REQUEST = new SyncRequest(STATUS, true, false, 90, 1, 12_345, 0);
+    private static final SyncRequest REQUEST = new SyncRequest(STATUS, true, false, 90, 1, 12_345, null);
     private static final Command COMMAND = new Command(
             new DesiredState(
                     APPLIED,

@@ -1,0 +1,87 @@
+package io.gridshed.agent;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.session.DeviceSession;
+import io.gridshed.protocol.session.FromNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the longest keepalive interval with which a standby stays reachable after one lost keepalive. A probe asks a
+ * node for a delayed reply, whose arrival proves that the router keeps an idle mapping that long. It has its own
+ * socket, so a probe that fails expires no mapping of a session.
+ */
+final class RouterProbe {
+    /** Covers the delays of a keepalive, and those of a probe and its reply. */
+    private static final int MARGIN_MILLIS = 5_000;
+
+    /** How much shorter the interval is that the device tries after a failed probe. */
+    private static final int STEP_MILLIS = 10_000;
+
+    private static final int REPEAT_INTERVAL_MILLIS = 3_600_000;
+
+    private final DeviceCore core;
+    private int provenIntervalMillis;
+    private int candidateIntervalMillis;
+
+    /** When the outstanding probe has failed or, without one, when the next is due. */
+    private long deadlineMillis;
+
+    /** The session of the outstanding probe. */
+    private @Nullable DeviceSession session;
+
+    private int requestNumber;
+
+    RouterProbe(DeviceCore core, long nowMillis) {
+        this.core = core;
+        resetInterval(nowMillis);
+    }
+
+    /** Forgets what is known of the router, which may have been replaced. Probing waits until a storm has passed. */
+    void resetInterval(long nowMillis) {
+        AgentSettings settings = core.runtime.settings;
+        finishSearch(settings.keepaliveMillis(), nowMillis + settings.keepaliveMillis());
+    }
+
+    int getProvenIntervalMillis() {
+        return provenIntervalMillis;
+    }
+
+    /** Call it before a keepalive, which must have the higher request number for the node to take its address. */
+    void sendProbeIfDue(NodeAddress node, DeviceSession nodeSession, long nowMillis) {
+        if (nowMillis < deadlineMillis) {
+            return;
+        }
+        AgentRuntime runtime = core.runtime;
+        int safeIntervalMillis = runtime.settings.keepaliveMillis();
+        if (session != null) {
+            if (candidateIntervalMillis <= provenIntervalMillis) {
+                provenIntervalMillis = safeIntervalMillis;
+            }
+            candidateIntervalMillis -= STEP_MILLIS;
+        }
+        if (candidateIntervalMillis <= safeIntervalMillis || !core.platform.hasProbeSocket()) {
+            finishSearch(safeIntervalMillis, nowMillis + runtime.addJitter(REPEAT_INTERVAL_MILLIS));
+            return;
+        }
+        int delayMillis = 2 * candidateIntervalMillis + MARGIN_MILLIS;
+        session = nodeSession;
+        requestNumber = runtime.endpoint.writeProbe(nodeSession, delayMillis, runtime.output);
+        deadlineMillis = nowMillis + delayMillis + MARGIN_MILLIS;
+        core.platform.sendDatagram(node, MessageKind.PROBE, runtime.output);
+    }
+
+    /** Ignores a response that does not answer the outstanding probe. */
+    void receiveResponse(FromNode.SyncResponse response, long nowMillis) {
+        if (response.session().equals(session) && response.requestNumber() == requestNumber) {
+            finishSearch(candidateIntervalMillis, nowMillis + core.runtime.addJitter(REPEAT_INTERVAL_MILLIS));
+        }
+    }
+
+    private void finishSearch(int intervalMillis, long nextSearchMillis) {
+        provenIntervalMillis = intervalMillis;
+        candidateIntervalMillis = core.runtime.settings.maxKeepaliveMillis();
+        deadlineMillis = nextSearchMillis;
+        session = null;
+    }
+}
