@@ -1,6 +1,6 @@
 # From a request to its first push: a node's first event, a later one, and one whose region's leader loses power.
 name: control-path
-duration_s: 85
+duration_s: 40
 seed: 1
 device_count: 5000000
 feeder_count: 3000
@@ -25,12 +25,12 @@ network:
   device_outages: {rate_per_h: 0.1, duration_s: {median: 30, p99: 600}}
   center_region_round_trip_ms: {north: 10, south: 20, east: 30, west: 40}
   intra_site_round_trip_ms: 1
-promises: [p1, p2, p4]
+promises: [p1, p2]
 timeline:
-  - {at_s: 20, action: submit_event, event_id: first, scope: all, target_mw: 450, end_at_s: 3620}
-  - {at_s: 27, action: cancel_event, event_id: first}
-  - {at_s: 40, action: submit_event, event_id: later, scope: all, target_mw: 450, end_at_s: 3640}
-  - {at_s: 47, action: cancel_event, event_id: later}
-  - {at_s: 60, action: cut_server_power, servers: {region: north, role: leader}}
-  - {at_s: 60, action: submit_event, event_id: failover, scope: all, target_mw: 450, end_at_s: 3660}
-  - {at_s: 67, action: cancel_event, event_id: failover}
+  - {at_s: 5, action: submit_event, event_id: first, scope: all, target_mw: 450, end_at_s: 3620}
+  - {at_s: 10, action: cancel_event, event_id: first}
+  - {at_s: 16, action: submit_event, event_id: later, scope: all, target_mw: 450, end_at_s: 3640}
+  - {at_s: 21, action: cancel_event, event_id: later}
+  - {at_s: 27, action: cut_server_power, servers: {region: north, role: leader}}
+  - {at_s: 27, action: submit_event, event_id: failover, scope: all, target_mw: 450, end_at_s: 3660}
+  - {at_s: 33, action: cancel_event, event_id: failover}

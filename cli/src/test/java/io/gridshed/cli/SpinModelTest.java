@@ -25,7 +25,8 @@ class SpinModelTest {
             "ownership.pml",
             "release_token.pml",
             "restart.pml",
-            "restart_five_voters.pml");
+            "restart_five_voters.pml",
+            "selection.pml");
 
     private static final Path MODEL_DIRECTORY = Path.of("..", "model").toAbsolutePath();
     private static final Pattern BUG_DECLARATION = Pattern.compile("#ifdef (BUG_\\w+)(?: /\\* (\\w+) \\*/)?");

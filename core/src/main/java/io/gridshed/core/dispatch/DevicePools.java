@@ -32,18 +32,18 @@ record DevicePools(
 
     /** @param responses parallel to the strata */
     SupplyCurve createSupplyCurve(List<StratumResponse> responses) {
-        RoaringBitmap heldOut = RoaringBitmap.and(unused, availability.heldOut());
-        RoaringBitmap reserve = RoaringBitmap.and(unused, availability.reserve());
+        int[] holdoutCounts = strata.countMembers(RoaringBitmap.and(unused, availability.heldOut()));
+        int[] reserveCounts = strata.countMembers(RoaringBitmap.and(unused, availability.reserve()));
         var supplies = new ArrayList<StratumSupply>();
         for (int i = 0; i < strata.getStratumCount(); i++) {
             RoaringBitmap members = strata.getMembers(i);
-            int holdoutCount = RoaringBitmap.andCardinality(members, heldOut);
+            int holdoutCount = holdoutCounts[i];
             supplies.add(new StratumSupply(
                     RoaringBitmap.andCardinality(members, selected),
                     RoaringBitmap.andCardinality(members, unused) - holdoutCount,
                     RoaringBitmap.andCardinality(members, reusable),
                     holdoutCount,
-                    RoaringBitmap.andCardinality(members, reserve),
+                    reserveCounts[i],
                     responses.get(i).getYieldWatts(),
                     strata.isRecentlyUsed(i)));
         }

@@ -7,14 +7,21 @@ import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventPriorities;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.selection.RoundBasis;
+import io.gridshed.core.selection.RoundCompactor;
+import io.gridshed.core.selection.RoundExpander;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,6 +34,8 @@ public final class RoundPlanner {
     private final RegionObservations observations;
     private final DispatchSettings settings;
     private final DeviceSelector selector;
+    private volatile CapacityQuote standingQuote = CapacityQuote.getDefaultInstance();
+    private @Nullable CandidateSurvey quotedSurvey;
 
     public RoundPlanner(RegionObservations observations, DispatchSettings settings) {
 
@@ -38,7 +47,10 @@ public final class RoundPlanner {
 
     /** Returns what the region could deliver for {@code spec} if it began now. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
-        CandidateSurvey survey = selector.getSurvey(spec, nowMillis);
+        return quoteSurvey(spec, selector.getSurvey(spec, nowMillis), nowMillis);
+    }
+
+    private CapacityQuote quoteSurvey(EventSpec spec, CandidateSurvey survey, long nowMillis) {
         Availability availability = selector.findAvailability(spec, survey, nowMillis);
         ResponseCurves curves = createCurves();
         SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
@@ -50,12 +62,49 @@ public final class RoundPlanner {
     }
 
     /**
-     * Surveys the whole region ahead of a request, so that its quote and first round need no scan.
+     * Surveys the whole region ahead of a request, so that its quote and first round need no scan. One thread at a time may
+     * call this.
      *
      * @return the number of eligible devices, reporting or not
      */
+    @SuppressWarnings("ReferenceEquality") // A survey is immutable, so identity shows that it was not repeated.
     public int refreshSurvey(long nowMillis) {
-        return selector.refreshSurvey(nowMillis).scan().eligibleCount();
+        CandidateSurvey survey = selector.refreshSurvey(nowMillis);
+        if (survey != quotedSurvey) {
+            standingQuote = quoteSurvey(createEmergency(nowMillis).build(), survey, nowMillis);
+            quotedSurvey = survey;
+        }
+        return survey.scan().eligibleCount();
+    }
+
+    /** Returns the quote for an emergency of the whole region, as of the last survey that {@link #refreshSurvey} saw. */
+    public CapacityQuote getStandingQuote() {
+        return standingQuote;
+    }
+
+    /**
+     * Plans, compacts and expands the first round of an emergency that does not exist, so that the JIT compiler sees the
+     * region's own data before a real one. It changes no state.
+     */
+    public void runDryRound(long nowMillis) {
+        EventSpec spec = createEmergency(nowMillis)
+                .setTargetWatts((long) standingQuote.getCapacityWatts() / 3)
+                .build();
+        var revision = new EventRevision(0, nowMillis, spec, EventPhase.EVENT_PHASE_RUNNING, 0, false);
+        RegionEvent event = RegionEvent.createEvent(revision);
+        RoundBasis basis = event.createRoundBasis(state.getCandidateTable());
+        RoundEntry round = RoundCompactor.compactRound(basis, planRound(event, nowMillis, 1));
+        if (round.hasDerivation()) {
+            var _ = RoundExpander.expandRound(basis, round);
+        }
+    }
+
+    private static EventSpec.Builder createEmergency(long nowMillis) {
+        return EventSpec.newBuilder()
+                .setRevision(1)
+                .setPriority(EventPriorities.MINIMUM_EMERGENCY_PRIORITY)
+                .setStartMillis(nowMillis)
+                .setEndMillis(nowMillis + 3_600_000);
     }
 
     /**

@@ -1,20 +1,27 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.selection.Holdout;
+import io.gridshed.core.selection.StratumCodes;
 import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The candidates of an event by stratum, decoded from its design. Thread-safe; the bitmaps must not be modified. */
 public final class Strata {
+    /** Below this many candidates, intersecting a set with each stratum takes less time than building the codes. */
+    private static final int MIN_CODED_COUNT = 50_000;
+
+    private final Supplier<StratumCodes> codes;
     private final EventDesign design;
     private final RoaringBitmap candidates = new RoaringBitmap();
     private final List<RoaringBitmap> members = new ArrayList<>();
@@ -22,6 +29,7 @@ public final class Strata {
 
     private Strata(EventDesign design, UnaryOperator<RoaringBitmap> filterDevices) {
         this.design = design;
+        codes = Suppliers.memoize(() -> StratumCodes.fromDesign(design));
         long timeMillis = design.getSurveyMillis();
         List<ByteString> planes = design.getStratumBitPlanesList();
         for (LateSurvey next : design.getLateSurveysList()) {
@@ -52,6 +60,18 @@ public final class Strata {
 
     public RoaringBitmap getMembers(int stratumIndex) {
         return members.get(stratumIndex);
+    }
+
+    /**
+     * Returns how many of a sparse set of {@code devices} are in each stratum. Intersecting two sparse bitmaps merges
+     * their arrays, so with many strata it is faster to look up each device.
+     */
+    int[] countMembers(RoaringBitmap devices) {
+        return candidates.getCardinality() >= MIN_CODED_COUNT && members.size() <= StratumCodes.MAX_STRATUM_COUNT
+                ? codes.get().countMembers(RoaringBitmap.and(devices, candidates))
+                : members.stream()
+                        .mapToInt(stratum -> RoaringBitmap.andCardinality(stratum, devices))
+                        .toArray();
     }
 
     /** Returns when the stratum's members were surveyed. An event that had finished by then affects both arms alike. */

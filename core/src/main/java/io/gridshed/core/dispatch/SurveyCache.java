@@ -21,8 +21,8 @@ final class SurveyCache {
 
     private static final long MAXIMUM_LIFETIME_MILLIS = 15_000;
 
-    /** The limit while the candidate table has the same blocks, and its presence and power differ by a negligible share. */
-    private static final long MAXIMUM_UNCHANGED_LIFETIME_MILLIS = 65_000;
+    /** The limit for the region's survey, which is repeated sooner unless the candidate table has hardly changed. */
+    private static final long EXTENDED_LIFETIME_MILLIS = 65_000;
 
     private static final double NEGLIGIBLE_PRESENCE_CHANGE = 0.002;
     private static final double NEGLIGIBLE_POWER_CHANGE = 0.01;
@@ -50,8 +50,8 @@ final class SurveyCache {
     CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
         return Stream.of(regionEntry, scopedEntry, previewEntry)
                 .filter(Objects::nonNull)
-                .filter(entry ->
-                        entry.scope().equals(spec.getScope()) && isValid(entry, nowMillis, getLifetimeMillis(entry)))
+                .filter(entry -> entry.scope().equals(spec.getScope())
+                        && isValid(entry, nowMillis, getLifetimeMillis(entry, isWholeRegion(spec))))
                 .map(Entry::survey)
                 .findFirst()
                 .orElseGet(() -> refreshSurvey(spec, nowMillis));
@@ -64,7 +64,8 @@ final class SurveyCache {
                         && isValid(
                                 entry,
                                 nowMillis,
-                                Math.max(MAXIMUM_LIFETIME_MILLIS, getLifetimeMillis(entry)) - REFRESH_LEAD_MILLIS)
+                                Math.max(MAXIMUM_LIFETIME_MILLIS, getLifetimeMillis(entry, isUnchanged(entry)))
+                                        - REFRESH_LEAD_MILLIS)
                 ? entry.survey()
                 : refreshSurvey(EventSpec.getDefaultInstance(), nowMillis);
     }
@@ -89,15 +90,18 @@ final class SurveyCache {
         return entry.survey();
     }
 
-    private long getLifetimeMillis(Entry entry) {
+    private boolean isUnchanged(Entry entry) {
         CandidateTable table = state.getCandidateTable();
-        boolean isUnchanged = table.cellBlocks().equals(entry.table().cellBlocks())
+        return table.cellBlocks().equals(entry.table().cellBlocks())
                 && table.sets().equals(entry.table().sets())
                 && getPresenceChange(entry) <= NEGLIGIBLE_PRESENCE_CHANGE
                 && !new PowerRatios(table.presence().power())
                         .differsFrom(new PowerRatios(entry.table().presence().power()), NEGLIGIBLE_POWER_CHANGE);
+    }
+
+    private static long getLifetimeMillis(Entry entry, boolean isExtended) {
         return Math.min(
-                isUnchanged ? MAXIMUM_UNCHANGED_LIFETIME_MILLIS : MAXIMUM_LIFETIME_MILLIS,
+                isExtended ? EXTENDED_LIFETIME_MILLIS : MAXIMUM_LIFETIME_MILLIS,
                 entry.survey().strata().getCandidates().getCardinality() / CANDIDATES_PER_MILLISECOND_OF_LIFETIME);
     }
 

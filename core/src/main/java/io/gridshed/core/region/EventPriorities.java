@@ -4,7 +4,7 @@ import io.gridshed.core.region.proto.EventSpec;
 
 /** Classifies events by their priority. */
 public final class EventPriorities {
-    private static final int MINIMUM_EMERGENCY_PRIORITY = 90;
+    public static final int MINIMUM_EMERGENCY_PRIORITY = 90;
 
     private EventPriorities() {}
 

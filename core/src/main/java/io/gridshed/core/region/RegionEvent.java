@@ -32,6 +32,18 @@ public record RegionEvent(
         RoaringBitmap assignedDevices,
         RoaringBitmap selectedDevices) {
 
+    /** Returns an event that has had no round. */
+    public static RegionEvent createEvent(EventRevision revision) {
+        return new RegionEvent(
+                List.of(revision),
+                List.of(),
+                List.of(),
+                EventDesign.getDefaultInstance(),
+                ControllerState.getDefaultInstance(),
+                new RoaringBitmap(),
+                new RoaringBitmap());
+    }
+
     public String getEventId() {
         return getSpec().getEventId();
     }

@@ -23,15 +23,7 @@ record TrackedEvent(
         ImmutableSortedMap<Long, RoaringBitmap> limitCohorts,
         EventUsage usage) {
     static TrackedEvent createEvent(EventRevision revision, EventSchedule schedule) {
-        var event = new RegionEvent(
-                ImmutableList.of(revision),
-                ImmutableList.of(),
-                ImmutableList.of(),
-                EventDesign.getDefaultInstance(),
-                ControllerState.getDefaultInstance(),
-                new RoaringBitmap(),
-                new RoaringBitmap());
-        return new TrackedEvent(event, schedule, ImmutableSortedMap.of(), EventUsage.NONE);
+        return new TrackedEvent(RegionEvent.createEvent(revision), schedule, ImmutableSortedMap.of(), EventUsage.NONE);
     }
 
     /** Returns the selected devices that have reached their duration limit by {@code timeMillis}. */

@@ -1,9 +1,6 @@
 package io.gridshed.core.selection;
 
-import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.dispatch.proto.LateSurvey;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DevicePool;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -19,18 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 public record RoundBasis(CandidateTable table, EventDesign design, RoaringBitmap selected, RoaringBitmap assigned) {
     /** Returns the strata that a round finds: none if it replaces the design. */
     StratumCodes decodeStrata(boolean isDesignReplaced) {
-        var codes = new StratumCodes();
-        if (!isDesignReplaced) {
-            List<ByteString> planes = design.getStratumBitPlanesList();
-            int firstStratumIndex = 0;
-            for (LateSurvey next : design.getLateSurveysList()) {
-                codes.addSurvey(Bitmaps.decodeBitmaps(planes), next.getFirstStratumIndex() - firstStratumIndex);
-                planes = next.getStratumBitPlanesList();
-                firstStratumIndex = next.getFirstStratumIndex();
-            }
-            codes.addSurvey(Bitmaps.decodeBitmaps(planes), design.getStrataCount() - firstStratumIndex);
-        }
-        return codes;
+        return isDesignReplaced ? new StratumCodes() : StratumCodes.fromDesign(design);
     }
 
     /** Returns a new bitmap of the table's candidates that are in none of {@code strata}. */

@@ -2,7 +2,11 @@ package io.gridshed.core.selection;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.dispatch.proto.StratumDesign;
+import io.gridshed.core.region.Bitmaps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,12 +18,12 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One byte per device of the region: 1 plus the index of its stratum in one event, or 0. Strata past
- * {@link #MAX_STRATUM_COUNT} have no code, so a round lists their devices. Not thread-safe.
+ * {@link #MAX_STRATUM_COUNT} have no code, so a round lists their devices. Only {@link #addSurvey} modifies it.
  *
  * <p>The loops convert between bit planes and bytes eight devices at a time, and have no branch on a device's data.
  */
-final class StratumCodes {
-    static final int MAX_STRATUM_COUNT = 255;
+public final class StratumCodes {
+    public static final int MAX_STRATUM_COUNT = 255;
 
     private static final VarHandle EIGHT_CODES =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -29,6 +33,21 @@ final class StratumCodes {
     private final RoaringBitmap candidates = new RoaringBitmap();
     private byte[] codes = {};
     private int stratumCount;
+
+    StratumCodes() {}
+
+    public static StratumCodes fromDesign(EventDesign design) {
+        var codes = new StratumCodes();
+        List<ByteString> planes = design.getStratumBitPlanesList();
+        int firstStratumIndex = 0;
+        for (LateSurvey next : design.getLateSurveysList()) {
+            codes.addSurvey(Bitmaps.decodeBitmaps(planes), next.getFirstStratumIndex() - firstStratumIndex);
+            planes = next.getStratumBitPlanesList();
+            firstStratumIndex = next.getFirstStratumIndex();
+        }
+        codes.addSurvey(Bitmaps.decodeBitmaps(planes), design.getStrataCount() - firstStratumIndex);
+        return codes;
+    }
 
     /** Returns the bit planes of a survey that puts each of {@code surveyed} in the stratum of its committed cell. */
     static List<RoaringBitmap> derivePlanes(CandidateTable table, List<StratumDesign> strata, RoaringBitmap surveyed) {
@@ -73,6 +92,13 @@ final class StratumCodes {
     /** Returns the members of all strata. The caller must not modify the bitmap. */
     RoaringBitmap getCandidates() {
         return candidates;
+    }
+
+    /** Returns how many of {@code devices}, which must be candidates, are in each stratum that has a code. */
+    public int[] countMembers(RoaringBitmap devices) {
+        var countsByCode = new int[getMaxCode() + 1];
+        devices.forEach((int deviceIndex) -> countsByCode[getCode(deviceIndex)]++);
+        return Arrays.copyOfRange(countsByCode, 1, countsByCode.length);
     }
 
     /** Returns the highest code that a candidate can have. */

@@ -53,6 +53,10 @@ public final class FirstRoundBenchmark {
         finishStep("presence");
         region.planner.refreshSurvey(region.nowMillis);
         finishStep("survey");
+        if (region.state.getEvents().isEmpty()) {
+            region.planner.runDryRound(region.nowMillis);
+            finishStep("dry_round");
+        }
         EventSpec.Builder spec = region.createSpec(eventId, deviceCount / 4, 100);
         region.planner.quoteCapacity(spec.build(), region.nowMillis);
         finishStep("quote");

@@ -24,19 +24,23 @@ public final class PassBenchmark {
         var region = new PlannerFixture();
         region.enrollDevices(deviceCount, FEEDER_COUNT);
         region.advanceRound(deviceCount);
+        region.commitPresence();
         for (String feeder : feeders) {
-            region.dispatchEvent(region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
+            region.deliverSpec(region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
                     .setScope(EventScope.newBuilder().addFeeders(feeder)));
+            runRound(region, feeder);
         }
         for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
             region.advanceRound(deviceCount);
-            long passMillis = measureMillis(() -> feeders.forEach(region::runRound));
+            region.commitPresence();
+            long passMillis = measureMillis(() -> feeders.forEach(feeder -> runRound(region, feeder)));
             long surveyMillis = measureMillis(() -> region.planner.refreshSurvey(region.nowMillis));
             EventSpec.Builder emergency = region.createSpec("emergency-" + repeat, deviceCount / 4, 100);
-            long quoteMillis = measureMillis(() -> region.quoteCapacity(emergency));
-            long firstRoundMillis = measureMillis(() -> region.dispatchEvent(emergency));
+            long quoteMillis = measureMillis(() -> region.planner.quoteCapacity(emergency.build(), region.nowMillis));
+            region.deliverSpec(emergency);
+            long firstRoundMillis = measureMillis(() -> runRound(region, emergency.getEventId()));
             region.advanceRound(deviceCount);
-            long secondRoundMillis = measureMillis(() -> region.runRound(emergency.getEventId()));
+            long secondRoundMillis = measureMillis(() -> runRound(region, emergency.getEventId()));
             System.out.printf(
                     "pass_ms=%d survey_ms=%d quote_ms=%d first_round_ms=%d second_round_ms=%d assigned_count=%d%n",
                     passMillis,
@@ -47,6 +51,12 @@ public final class PassBenchmark {
                     region.getEvent(emergency.getEventId()).assignedDevices().getCardinality());
             region.deliverSpec(emergency.setRevision(2).setIsCancelled(true));
         }
+    }
+
+    /** Unlike the fixture's method, this commits no presence first. */
+    private static void runRound(PlannerFixture region, String eventId) {
+        region.applyRound(region.compactRound(
+                region.planner.planRound(region.getEvent(eventId), region.nowMillis, eventId.hashCode())));
     }
 
     private static long measureMillis(Runnable action) {

@@ -62,6 +62,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private final Set<String> failedEventIds = ConcurrentHashMap.newKeySet();
 
     private int warmedDeviceCount;
+    private int dryRunCandidateCount;
 
     private RoundScheduler(
             NodeRuntime runtime,
@@ -125,6 +126,15 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     @Override
     public CapacityQuote quoteCapacity(EventSpec spec) {
         return planner.quoteCapacity(spec, control.getRegionTimeMillis());
+    }
+
+    @Override
+    public CapacityQuote getStandingQuote() {
+        CapacityQuote quote = planner.getStandingQuote();
+        return CapacityQuote.newBuilder()
+                .setCapacityWatts(quote.getCapacityWatts())
+                .setUnreportedRatedWatts(quote.getUnreportedRatedWatts())
+                .build();
     }
 
     @Override
@@ -203,6 +213,11 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         if (deviceCount > 2 * warmedDeviceCount && runtime.shouldWarmUp()) {
             warmedDeviceCount = deviceCount;
             DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());
+        }
+        int candidateCount = planner.getStandingQuote().getCandidateCount();
+        if (candidateCount > Math.max(MAX_WARM_UP_DEVICE_COUNT, 2 * dryRunCandidateCount)) {
+            dryRunCandidateCount = candidateCount;
+            planner.runDryRound(control.getRegionTimeMillis());
         }
     }
 }

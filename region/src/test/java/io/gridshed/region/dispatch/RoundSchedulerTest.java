@@ -9,11 +9,14 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RoundEntry;
@@ -23,6 +26,7 @@ import io.gridshed.server.node.NodeRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -195,6 +199,44 @@ class RoundSchedulerTest {
         assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);
     }
 
+    @Test
+    void commitsThePresenceOfDevicesThatHaveJustConnected() {
+        startScheduler();
+        observePower(DEVICE_COUNT);
+
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> scheduler.getStandingQuote().getCapacityWatts() == 970_000);
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    @Test
+    void newLeaderSelectsFromCommittedPresenceBeforeAnyNodeHasAnswered() {
+        recordReports(DEVICE_COUNT);
+        var answer = new CompletableFuture<List<ObservationAnswer>>();
+        scheduler = RoundScheduler.startScheduler(
+                NodeRuntime.SYSTEM,
+                control,
+                new RegionObservations(control.getState(), new DeviceObservations(), _ -> answer.join()),
+                DispatchSettings.DEFAULT,
+                new SimpleMeterRegistry());
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+        scheduler.close();
+        answer.cancel(false);
+    }
+
+    @Test
+    void listsTheDevicesOfARoundWhoseTableDelayedEntriesHaveReplaced() {
+        control.isReplacingTables = true;
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
     private void startScheduler() {
         scheduler = RoundScheduler.startScheduler(
                 NodeRuntime.SYSTEM,
@@ -204,10 +246,14 @@ class RoundSchedulerTest {
                 new SimpleMeterRegistry());
     }
 
-    private void recordReports(int deviceCount) {
+    private void observePower(int deviceCount) {
         for (int i = 0; i < deviceCount; i++) {
             observations.recordMeasurement(i, PowerMeasurement.packMeasurement(control.nowMillis, 1000, false), 1);
         }
+    }
+
+    private void recordReports(int deviceCount) {
+        observePower(deviceCount);
         new PresencePlanner(
                         control.getState(),
                         new ObservedPresence(
@@ -239,6 +285,7 @@ class RoundSchedulerTest {
         final ReentrantLock routineAppendLock = new ReentrantLock();
         final AtomicInteger leaderCheckCount = new AtomicInteger();
         volatile long nowMillis = START_MILLIS;
+        volatile boolean isReplacingTables;
 
         @Override
         public long getRegionTimeMillis() {
@@ -257,6 +304,9 @@ class RoundSchedulerTest {
             if (round.getEventId().equals("routine")) {
                 routineAppendLock.lock();
                 routineAppendLock.unlock();
+            }
+            for (int i = 0; isReplacingTables && i < 2; i++) {
+                applyEntry(createEntry().setPresence(PresenceEntry.getDefaultInstance()));
             }
             return remainingFailureCount.getAndDecrement() > 0
                     ? CompletableFuture.failedFuture(new IOException("No quorum"))

@@ -13,7 +13,16 @@ import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 
 /** Traces the committed entries of one region's control log, and counts the rounds that lost a race. */
-record ControlLogObserver(String region, RunObserver observer) {
+final class ControlLogObserver {
+    private final String region;
+    private final RunObserver observer;
+    private long presenceLogIndex;
+
+    ControlLogObserver(String region, RunObserver observer) {
+        this.region = region;
+        this.observer = observer;
+    }
+
     void observeEntry(byte[] content, AppliedEntry applied) {
         ControlEntry entry = parseMessage(ControlEntry.parser(), content, "The entry at index=" + applied.index());
         ControlResult result =
@@ -22,6 +31,8 @@ record ControlLogObserver(String region, RunObserver observer) {
                 .formatted(region, applied.index(), describeEntry(entry), formatMessage(result)));
         if (entry.hasRound()) {
             countRound(entry.getRound(), result);
+        } else if (entry.hasPresence()) {
+            presenceLogIndex = applied.index();
         }
     }
 
@@ -30,13 +41,19 @@ record ControlLogObserver(String region, RunObserver observer) {
             case REJECTION_EVENT_NOT_RUNNING -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_CANCEL_OR_END);
             case REJECTION_STALE_REVISION -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_AMEND);
             case REJECTION_STALE_ROUND -> observer.countCase(Coverage.ROUND_REJECTED_AFTER_OTHER_ROUND);
-            case REJECTION_STALE_CANDIDATE_TABLE -> {}
+            case REJECTION_STALE_CANDIDATE_TABLE -> observer.countCase(Coverage.ROUND_OVERTAKEN_BY_PRESENCE);
             case REJECTION_NONE -> {
+                observer.countCaseIf(
+                        round.getDerivation().getRangesCount() > 0, Coverage.ROUND_DERIVED_FROM_BOUNDARIES);
+                observer.countCaseIf(
+                        round.hasDerivation() && round.getDerivation().getTableLogIndex() < presenceLogIndex,
+                        Coverage.ROUND_OVERTAKEN_BY_PRESENCE);
                 int requestedCount =
                         Bitmaps.decodeBitmap(round.getAddedDevices()).getCardinality();
                 observer.countCaseIf(result.getAddedCount() > 0, Coverage.ROUND_ADDED_DEVICES);
                 observer.countCaseIf(
-                        result.getAddedCount() < requestedCount, Coverage.ROUND_DROPPED_INELIGIBLE_DEVICES);
+                        !round.hasDerivation() && result.getAddedCount() < requestedCount,
+                        Coverage.ROUND_DROPPED_INELIGIBLE_DEVICES);
             }
             default -> observer.reportViolation("region=" + region + " rejected a round: " + result.getDetail());
         }
@@ -45,12 +62,13 @@ record ControlLogObserver(String region, RunObserver observer) {
     private static String describeEntry(ControlEntry entry) {
         RoundEntry round = entry.getRound();
         return entry.hasRound()
-                ? "round event_id=%s event_revision=%d added=%s released=%s"
+                ? "round event_id=%s event_revision=%d added=%s released=%s %s"
                         .formatted(
                                 round.getEventId(),
                                 round.getEventRevision(),
                                 Bitmaps.decodeBitmap(round.getAddedDevices()),
-                                Bitmaps.decodeBitmap(round.getReleasedDevices()))
+                                Bitmaps.decodeBitmap(round.getReleasedDevices()),
+                                formatMessage(round.getDerivation()))
                 : formatMessage(entry);
     }
 

@@ -2,12 +2,9 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +44,7 @@ final class DispatchStudy {
                         Feedback.valueOf(arguments[5].toUpperCase(Locale.ROOT)));
             case "season" -> studySeason(fleet, deviceCount);
             case "preview" -> studyPreview(fleet, deviceCount);
-            case "first-round" -> studyFirstRound(fleet, deviceCount);
+
             default -> throw new IllegalArgumentException("Unknown study=" + arguments[0]);
         }
     }
@@ -173,52 +170,6 @@ final class DispatchStudy {
             }
             System.out.println();
         }
-    }
-
-    /** Times the first quote and round of this JVM, after the preparation that the round scheduler does. */
-    private static void studyFirstRound(LoopFleet fleet, int deviceCount) {
-        var loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, 1);
-        LoopRegion region = loop.regions.get("north");
-        loop.runUntil(30);
-        long startNanos = System.nanoTime();
-        region.planner.refreshSurvey(loop.getNowMillis());
-        long coldSurveyNanos = System.nanoTime() - startNanos;
-        DispatchWarmUp.runEvents(DispatchSettings.DEFAULT, 40_000, loop.getNowMillis());
-        startNanos = System.nanoTime();
-        region.planner.refreshSurvey(loop.getNowMillis());
-        long surveyNanos = System.nanoTime() - startNanos;
-        double targetWatts = 90.0 * deviceCount;
-        EventSpec spec =
-                loop.createSpec("E1", targetWatts, 30, 3630).setRevision(1).build();
-        startNanos = System.nanoTime();
-        loop.quoteCapacity(spec);
-        long quoteNanos = System.nanoTime() - startNanos;
-        region.deliverSpec(spec);
-        startNanos = System.nanoTime();
-        RoundEntry round = region.planner.planRound(region.getEvent("E1"), loop.getNowMillis(), 1);
-        long roundNanos = System.nanoTime() - startNanos;
-        startNanos = System.nanoTime();
-        region.applyRound(round);
-        long applyNanos = System.nanoTime() - startNanos;
-        System.out.printf(
-                "survey %.1f ms cold, %.1f ms again; quote %.1f ms; first round %.1f ms to plan, %.1f ms to apply, %d bytes%n",
-                coldSurveyNanos / 1e6,
-                surveyNanos / 1e6,
-                quoteNanos / 1e6,
-                roundNanos / 1e6,
-                applyNanos / 1e6,
-                round.getSerializedSize());
-        loop.runUntil(91);
-        startNanos = System.nanoTime();
-        region.planner.planRound(region.getEvent("E1"), loop.getNowMillis(), 1);
-        System.out.printf(
-                "later round %.1f ms; first round selected %d and shed %.1f%% of the target%n",
-                (System.nanoTime() - startNanos) / 1e6,
-                region.getEvent("E1").rounds().getFirst().assignedCount(),
-                100 * loop.getSample(40).truth().shedWatts() / targetWatts);
-        startNanos = System.nanoTime();
-        region.deliverSpec(spec.toBuilder().setRevision(2).setIsCancelled(true).build());
-        System.out.printf("cancel %.1f ms to apply%n", (System.nanoTime() - startNanos) / 1e6);
     }
 
     private static String formatPercents(List<Double> values) {
