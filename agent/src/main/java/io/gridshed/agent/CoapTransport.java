@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of a device's CoAP sessions when they are due, and takes replies and pushes. */
 final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
+    final RouterProbe routerProbe;
     private final DeviceCore core;
     private final RetryPolicy retries;
     private final NodeLinks links;
     private final KeepaliveSchedule keepalives;
-    private final RouterProbe routerProbe;
     private final Handshaker handshaker;
 
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {

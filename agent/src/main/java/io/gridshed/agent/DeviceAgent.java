@@ -115,6 +115,11 @@ public final class DeviceAgent {
         return coap.findRequestSentMillis(response);
     }
 
+    /** Returns whether the message answers the outstanding probe, and so is addressed to the second socket. */
+    public boolean isProbeReply(FromNode message) {
+        return message instanceof FromNode.SyncResponse response && coap.routerProbe.isAnsweredBy(response);
+    }
+
     /** Records the resident's choice durably, ends any curtailment, and reports it at once. */
     public void setOptedOut(boolean isOptedOut, long nowMillis) {
         core.advanceTime(nowMillis);

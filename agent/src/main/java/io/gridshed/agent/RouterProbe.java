@@ -71,9 +71,13 @@ final class RouterProbe {
         core.platform.sendDatagram(node, MessageKind.PROBE, runtime.output);
     }
 
+    boolean isAnsweredBy(FromNode.SyncResponse response) {
+        return response.session().equals(session) && response.requestNumber() == requestNumber;
+    }
+
     /** Ignores a response that does not answer the outstanding probe. */
     void receiveResponse(FromNode.SyncResponse response, long nowMillis) {
-        if (response.session().equals(session) && response.requestNumber() == requestNumber) {
+        if (isAnsweredBy(response)) {
             finishSearch(candidateIntervalMillis, nowMillis + core.runtime.addJitter(REPEAT_INTERVAL_MILLIS));
         }
     }

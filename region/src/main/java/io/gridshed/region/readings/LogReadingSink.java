@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Commits uploads to the readings log, with a separate queue for each priority. */
 public final class LogReadingSink implements ReadingSink {
-    public static final Duration COMMIT_INTERVAL = Duration.ofMillis(500);
+    public static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
 
     private static final long QUEUE_CAPACITY_BYTES = 32L << 20;
     private static final int MAX_CURRENT_IN_FLIGHT_COUNT = 2;

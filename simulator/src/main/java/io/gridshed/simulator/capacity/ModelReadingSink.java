@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /** A node's side of the readings log. It stores nothing, but its entries cross the links to the leader and onward. */
 final class ModelReadingSink implements ReadingSink {
     private static final int COMPRESSION_RATIO = 4;
-    private static final long COMMIT_INTERVAL_MICROS = 500 * EventQueue.MILLISECOND;
+    private static final long COMMIT_INTERVAL_MICROS = 1000 * EventQueue.MILLISECOND;
     private static final long APPEND_TIMEOUT_MICROS = 5 * EventQueue.SECOND;
     private static final long CREDIT_WINDOW_BYTES = 16L << 20;
 

@@ -8,6 +8,7 @@ import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.FromNode;
@@ -47,6 +48,9 @@ final class SimulatedHome extends HomeHardware {
 
     /** By node process: an index of its control log that follows the acknowledged revocation of the installed key. */
     private final Map<CellProgram, Long> revocationIndexes = new HashMap<>();
+
+    /** Whether the next datagram is an upload or a sync with readings. */
+    private boolean isSendingReadings;
 
     private long commandedMillis;
     private long wakeUpMicros = Long.MAX_VALUE;
@@ -200,14 +204,26 @@ final class SimulatedHome extends HomeHardware {
     }
 
     @Override
+    public boolean hasProbeSocket() {
+        return true;
+    }
+
+    @Override
+    public ReadingChunk peekReadings(int maxReadingCount) {
+        isSendingReadings = true;
+        return super.peekReadings(maxReadingCount);
+    }
+
+    @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         context.observer().writeTrace(() -> deviceId + " sends " + kind + " to " + node.host());
         CellProgram program = cluster.getCellProgram(node);
-        if ((kind == MessageKind.UPLOAD || kind == MessageKind.BACKLOG_UPLOAD)
+        if (isSendingReadings
                 && impairment.lossProbability() < 1
                 && program.getState().getAppliedIndex() < revocationIndexes.getOrDefault(program, Long.MAX_VALUE)) {
             setUnauthorizedFromMillis(getRecordedUntilMillis());
         }
+        isSendingReadings = false;
         network.sendToNode(this, node.host(), () -> cluster.getCellProgram(node), kind, datagram.toByteArray());
     }
 

@@ -24,6 +24,9 @@ final class AccessNetwork {
     /** Paces a release, so that it does not delay the group's other work by its whole length. */
     private static final int RELEASE_INTERVAL_MICROS = 10;
 
+    /** Above every {@link ServerPort#number()}. */
+    private static final int PROBE_SOCKET_FLAG = 1 << 13;
+
     private final EventLoop loop;
     private final SharedSockets sockets;
     private final RouterMappings mappings;
@@ -54,7 +57,10 @@ final class AccessNetwork {
         ServerPort port = sockets.resolvePort(node, kind);
         long nowMillis = loop.getNowMillis();
         int socketIndex = mappings.refreshMapping(
-                device.slot, port.number(), device.link.findEarliestMappingMillis(nowMillis), nowMillis);
+                device.slot,
+                getEndpointNumber(port, kind == MessageKind.PROBE),
+                device.link.findEarliestMappingMillis(nowMillis),
+                nowMillis);
         byte[] bytes = datagram.toByteArray();
         for (int copy = 0; copy < copyCount; copy++) {
             startTransit(new ToServer(device, port, socketIndex, bytes, confirmed), Direction.TO_SERVER, sentMicros);
@@ -117,6 +123,11 @@ final class AccessNetwork {
             loop.scheduleTask(dueMicros, message);
             dueMicros += RELEASE_INTERVAL_MICROS;
         }
+    }
+
+    /** A device's probe socket has mappings of its own. */
+    private static int getEndpointNumber(ServerPort port, boolean isProbeSocket) {
+        return isProbeSocket ? port.number() | PROBE_SOCKET_FLAG : port.number();
     }
 
     private void countDatagram(int payloadLength) {
@@ -243,7 +254,11 @@ final class AccessNetwork {
         @Override
         void deliverMessage() {
             long earliestMillis = device.link.findEarliestMappingMillis(loop.getNowMillis());
-            if (mappings.hasMapping(device.slot, source.number(), socketIndex, earliestMillis)) {
+            if (mappings.hasMapping(
+                    device.slot,
+                    getEndpointNumber(source, device.isProbeReply(message)),
+                    socketIndex,
+                    earliestMillis)) {
                 device.receiveMessage(message);
             }
         }

@@ -135,6 +135,15 @@ final class SimulatedDevice extends DeviceHardware {
         }
     }
 
+    boolean isProbeReply(FromNode message) {
+        return agent != null && agent.isProbeReply(message);
+    }
+
+    @Override
+    public boolean hasProbeSocket() {
+        return true;
+    }
+
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         if (isLinkUp) {
