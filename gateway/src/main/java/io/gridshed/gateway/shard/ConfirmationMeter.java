@@ -10,6 +10,9 @@ final class ConfirmationMeter {
     private static final int INTERVAL_COUNT = MAX_DELAY_MILLIS / INTERVAL_MILLIS;
     private static final double SAMPLE_WEIGHT = 1.0 / 32;
 
+    /** A round-trip time that a device measured during an overload must not hide a queue. */
+    private static final int MIN_SAMPLE_MILLIS = -100;
+
     /** Without samples the delay decays, so that losses are repaired soon after a queue has drained. */
     private static final double DELAY_DECAY_PER_INTERVAL = 0.9;
 
@@ -50,7 +53,7 @@ final class ConfirmationMeter {
         confirmedCount++;
         unansweredCount = 0;
         int sampleMillis = (char) (nowMillis - sentMillis[slot]) - roundTripMillis;
-        delayMillis += SAMPLE_WEIGHT * (Math.min(sampleMillis, MAX_DELAY_MILLIS) - delayMillis);
+        delayMillis += SAMPLE_WEIGHT * (Math.clamp(sampleMillis, MIN_SAMPLE_MILLIS, MAX_DELAY_MILLIS) - delayMillis);
     }
 
     /** Call this every {@link #INTERVAL_MILLIS}. */

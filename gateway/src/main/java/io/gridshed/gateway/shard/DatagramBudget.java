@@ -10,8 +10,17 @@ final class DatagramBudget {
     private static final double MIN_RATE_FRACTION = 1.0 / 16;
     private static final int MAX_DELAY_MILLIS = 100;
 
-    /** Home links lose less than the rest. */
-    private static final double MIN_CONFIRMED_FRACTION = 0.8;
+    /** The share of first pushes that is confirmed without congestion, with 5% loss each way. */
+    private static final double USUAL_YIELD = 0.9;
+
+    /** A fall below this fraction of the expected confirmations is more than noise. */
+    private static final double TOLERANCE = 0.88;
+
+    /** The same for a fall below their peak. */
+    private static final double PEAK_TOLERANCE = 0.7;
+
+    /** Offline devices are recognized by their silence after about a minute. */
+    private static final double YIELD_RECOVERY_PER_INTERVAL = 0.0002;
 
     private static final double PEAK_DECAY_PER_INTERVAL = 0.99;
 
@@ -30,6 +39,7 @@ final class DatagramBudget {
     private double rate;
     private double peakConfirmedRate;
 
+    private double expectedYield = USUAL_YIELD;
     private boolean wasExhausted;
     private long intervalEndMillis;
     private long nowMillis;
@@ -49,6 +59,7 @@ final class DatagramBudget {
         while (intervalEndMillis <= nowMillis) {
             confirmations.endInterval(intervalEndMillis);
             adaptRate();
+            wasExhausted = false;
             intervalEndMillis += ConfirmationMeter.INTERVAL_MILLIS;
         }
     }
@@ -76,15 +87,21 @@ final class DatagramBudget {
         double confirmedRate = confirmations.getConfirmedPerMillisecond();
         double dueRate = confirmations.getDuePerMillisecond();
         peakConfirmedRate = Math.max(confirmedRate, PEAK_DECAY_PER_INTERVAL * peakConfirmedRate);
-        boolean isLosing = confirmedRate < MIN_CONFIRMED_FRACTION * dueRate;
+        expectedYield = Math.min(USUAL_YIELD, expectedYield + YIELD_RECOVERY_PER_INTERVAL);
+        boolean isLosing = confirmedRate < TOLERANCE * expectedYield * dueRate;
         boolean isQueueing = confirmations.getDelayMillis() > MAX_DELAY_MILLIS;
-        if (!isLosing && !isQueueing) {
-            rate += wasExhausted && dueRate > rate / 2 ? INCREASE_FRACTION * initialRate : 0;
-        } else if (dueRate > rate / 2 && (isQueueing || confirmedRate > 0.9 * peakConfirmedRate)) {
-            // A full link keeps confirming at its peak when the rate falls. Offline devices confirm less in proportion.
-            double floorRate = Math.max(peakConfirmedRate, MIN_RATE_FRACTION * initialRate);
-            rate = Math.min(rate, Math.max(DECREASE_FACTOR * rate, floorRate));
+        if (dueRate < rate / 2) {
+            return; // A small round or the end of a burst says nothing about the link.
         }
-        wasExhausted = false;
+        if (!isLosing && !isQueueing) {
+            rate += wasExhausted ? INCREASE_FRACTION * initialRate : 0;
+        } else if (isQueueing || confirmedRate > PEAK_TOLERANCE * peakConfirmedRate) {
+            double floorRate = Math.max(peakConfirmedRate / expectedYield, MIN_RATE_FRACTION * initialRate);
+            rate = Math.min(rate, Math.max(DECREASE_FACTOR * rate, floorRate));
+        } else if (confirmedRate > 0) {
+            // A full link would have kept confirming at its peak. The devices are offline, so the decrease is undone.
+            expectedYield = confirmedRate / dueRate;
+            rate = Math.max(rate, Math.min(initialRate, peakConfirmedRate / expectedYield));
+        }
     }
 }

@@ -27,7 +27,7 @@ final class PushScheduler {
     private static final int EARLY_ATTEMPT_COUNT = 4;
 
     /** A loss costs a slow link most, so such a link gets the early attempts before it can have answered. */
-    private static final int MAX_EARLY_TIMEOUT_MILLIS = 300;
+    private static final int MAX_EARLY_TIMEOUT_MILLIS = 200;
 
     /** After these, the device gets its state from its next sync. */
     private static final int MAX_ATTEMPTS = 8;

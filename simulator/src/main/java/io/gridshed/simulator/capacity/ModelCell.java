@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 final class ModelCell implements TimeSource {
     static final double ELECTION_SECONDS = 1.1;
 
-    private static final double BOOT_SPREAD_SECONDS = 25;
+    private static final double BOOT_SPREAD_SECONDS = 50;
     private static final double FLEET_DATAGRAM_MICROS = 9;
     private static final double FLEET_QUEUE_MICROS = 1e6;
 
@@ -35,7 +35,7 @@ final class ModelCell implements TimeSource {
     private final ModelDevice.Factory devices;
     private int leaderIndex;
 
-    /** Starts the nodes. The devices boot once the nodes are warm, from second 30 to second 55. */
+    /** Starts the nodes, and schedules the boots of the devices. */
     ModelCell(CapacityParameters parameters, NetworkSettings network, int readingIntervalSeconds) {
         this.parameters = parameters;
         this.readingIntervalSeconds = readingIntervalSeconds;
@@ -50,7 +50,7 @@ final class ModelCell implements TimeSource {
             var home =
                     new ModelHome(this, index, new HomeLink(parameters.seed(), index, network, drawLinkClass(network)));
             homes.add(home);
-            scheduleAction(30 + random.nextDouble(BOOT_SPREAD_SECONDS), () -> home.bootDevice(devices));
+            scheduleAction(1 + random.nextDouble(BOOT_SPREAD_SECONDS), () -> home.bootDevice(devices));
         }
     }
 

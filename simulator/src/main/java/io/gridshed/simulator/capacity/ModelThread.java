@@ -60,7 +60,8 @@ final class ModelThread {
         this.node = node;
         this.port = port;
         this.coreCount = coreCount;
-        startMicros = cell.events.getNowMicros();
+        // The first processes are warm.
+        startMicros = cell.getNowMillis() == 0 ? 0 : cell.events.getNowMicros();
         freeSocketBytes = SOCKET_BUFFER_BYTES * Math.ceil(coreCount) / cell.parameters.scale();
     }
 
