@@ -97,7 +97,7 @@ class PushTest {
         var cell = SimulatedCell.connectDevices(1, Map.of());
         cell.devices.getFirst().agent.notifyLinkDown(cell.clock.getElapsedMillis());
         cell.lossProbability = 1;
-        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
+        cell.runFor(1000L * (2 * GatewaySettings.DEFAULTS.silentSessionS() + 5));
 
         cell.log.curtailAllDevices("E1");
         cell.runFor(30_000);

@@ -7,7 +7,6 @@ import io.gridshed.gateway.shard.GatewaySettings.PushMode;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -36,7 +35,6 @@ final class PushScheduler {
     static final int EXPIRED_SESSION_SECONDS = 600;
 
     private static final int RETRANSMISSION_TICK_MILLIS = 10;
-    private static final int PROBE_TICK_MILLIS = 500;
 
     /** The attempt count of a new command. Each delay of a standby raises it, so a standby waits at most twice. */
     private static final byte NEW_COMMAND = -2;
@@ -65,8 +63,6 @@ final class PushScheduler {
     private final DeviceObservations observations;
     private final SessionStates sessions;
     private final TimingWheel timers;
-    private final TimingWheel probeTimers;
-    private final BitSet dueProbes = new BitSet();
     private final PushQueues releases = new PushQueues();
     private final PushQueues curtailments = new PushQueues();
     private final ConfirmationMeter confirmations = new ConfirmationMeter();
@@ -113,7 +109,6 @@ final class PushScheduler {
         this.sessions = sessions;
         nowMillis = clock.getMonotonicMillis();
         timers = new TimingWheel(RETRANSMISSION_TICK_MILLIS, nowMillis);
-        probeTimers = new TimingWheel(PROBE_TICK_MILLIS, nowMillis);
         timerMillis = nowMillis;
         maxPushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
     }
@@ -128,26 +123,12 @@ final class PushScheduler {
         nowMillis = newMillis;
         timerMillis = Math.max(timerMillis, nowMillis - confirmations.getDelayMillis());
         timers.advanceTo(timerMillis, this::enqueueIfUnconfirmed);
-        probeTimers.advanceTo(nowMillis, slot -> {
-            dueProbes.set(slot);
-            enqueueSlot(slot);
-        });
         isSendWindowOpen = false;
         if (!curtailments.isEmpty()) {
             barriers.requestBarrier();
             Barrier barrier = barriers.getNewestCompleted();
             isSendWindowOpen = barrier.isSendWindowOpen(clock.getMonotonicNanos()) && clock.isRegionTimeValid();
             sendWindowEndNanos = barrier.writeDeadlineNanos();
-        }
-    }
-
-    /** Pushes once after {@code delayMillis}, confirmed or not, as a sync asked. A delay of 0 cancels that. */
-    void scheduleProbe(int slot, int delayMillis) {
-        if (delayMillis > 0) {
-            ensureCapacity(slot);
-            probeTimers.scheduleTimer(slot, delayMillis + PROBE_TICK_MILLIS);
-        } else {
-            probeTimers.cancelTimer(slot);
         }
     }
 
@@ -246,16 +227,12 @@ final class PushScheduler {
         int deviceIndex = getDeviceIndex(slot);
         DeviceLink link = sessions.getLink(slot);
         int silentSeconds = sessions.getSecondsSinceContact(slot, nowMillis);
-        boolean isProbe = dueProbes.get(slot);
-        if (isProbe) {
-            dueProbes.clear(slot);
-        }
-        if (link == null || silentSeconds > EXPIRED_SESSION_SECONDS || !(isProbe || isUnconfirmed(deviceIndex))) {
+        if (link == null || silentSeconds > EXPIRED_SESSION_SECONDS || !isUnconfirmed(deviceIndex)) {
             return false;
         }
         boolean isSilent = isSilent(slot);
         boolean isStandby = isSilent || !sessions.isPrimary(slot);
-        if (isStandby && !isProbe && deferStandbyPush(slot)) {
+        if (isStandby && deferStandbyPush(slot)) {
             return false;
         }
         DesiredState state = shadows.getDesiredState(deviceIndex);
@@ -273,10 +250,6 @@ final class PushScheduler {
                 deviceIndex,
                 new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
                 state.isCurtailment() ? sendWindowEndNanos : releaseDeadlineNanos);
-        if (isProbe && !isUnconfirmed(deviceIndex)) {
-            counters.incrementCount(GatewayCounter.PUSHES_PROBE);
-            return true;
-        }
         int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
         countPush(isStandby, attemptCount);
         recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount, attemptCounts[slot] == NEW_COMMAND && !isSilent);
@@ -347,8 +320,10 @@ final class PushScheduler {
         }
     }
 
+    /** A device may contact its standby half as often as its primary. */
     private boolean isSilent(int slot) {
-        return sessions.getSecondsSinceContact(slot, nowMillis) > settings.silentSessionS();
+        return sessions.getSecondsSinceContact(slot, nowMillis)
+                > settings.silentSessionS() * (sessions.isPrimary(slot) ? 1 : 2);
     }
 
     private boolean isUnconfirmed(int deviceIndex) {
