@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import io.gridshed.replication.proto.MemberList;
 import com.google.common.collect.Comparators;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
@@ -52,6 +53,27 @@ final class LocalReplica implements ReplicaView {
     private final BooleanSupplier readiness;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
+    private volatile @Nullable Membership membership;
+
+    private record Membership(
+            RaftConfiguration configuration,
+            List<LogPeer> members,
+            List<List<LogPeer>> voterSets,
+            List<MemberList> voterLists) {
+        static Membership convertConfiguration(RaftConfiguration configuration) {
+            List<LogPeer> members = new ArrayList<>(RatisTypes.toLogPeers(configuration.getAllPeers(), true));
+            members.addAll(RatisTypes.toLogPeers(configuration.getAllPeers(RaftPeerRole.LISTENER), false));
+            List<List<LogPeer>> voterSets = Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+                    .filter(peers -> !peers.isEmpty())
+                    .map(peers -> RatisTypes.toLogPeers(peers, true))
+                    .toList();
+            return new Membership(
+                    configuration,
+                    List.copyOf(members),
+                    voterSets,
+                    voterSets.stream().map(Members::toMemberList).toList());
+        }
+    }
 
     LocalReplica(
             RaftServer server,
@@ -110,26 +132,30 @@ final class LocalReplica implements ReplicaView {
                 .setIsReady(isReady)
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
-                .addAllVoterSets(
-                        getVoterSets().stream().map(Members::toMemberList).toList())
+                .addAllVoterSets(getMembership().voterLists())
                 .build();
     }
 
     @Override
     public List<List<LogPeer>> getVoterSets() {
-        RaftConfiguration configuration = division.getRaftConf();
-        return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
-                .filter(peers -> !peers.isEmpty())
-                .map(peers -> RatisTypes.toLogPeers(peers, true))
-                .toList();
+        return getMembership().voterSets();
     }
 
     @Override
     public List<LogPeer> getMembers() {
+        return getMembership().members();
+    }
+
+    /** Every barrier and status reads the membership, so it is converted once per configuration. */
+    @SuppressWarnings("ReferenceEquality") // A configuration is immutable.
+    private Membership getMembership() {
         RaftConfiguration configuration = division.getRaftConf();
-        List<LogPeer> members = new ArrayList<>(RatisTypes.toLogPeers(configuration.getAllPeers(), true));
-        members.addAll(RatisTypes.toLogPeers(configuration.getAllPeers(RaftPeerRole.LISTENER), false));
-        return List.copyOf(members);
+        Membership current = membership;
+        if (current == null || current.configuration() != configuration) {
+            current = Membership.convertConfiguration(configuration);
+            membership = current;
+        }
+        return current;
     }
 
     @Override
