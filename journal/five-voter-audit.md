@@ -107,10 +107,10 @@ Its other checks had no failure.
 | 3 | A second import on a node was answered as finally refused. | Run 1 | It gets status 429. |
 | 4 | The P7 checker required the whole window of a late stratum. The proofs of all 35 devices had every reading. | Run 2 | Fixed in fb3fd270. The auditor reviewed it: the start that a server claims is bounded by the device's first round. |
 | 5 | A leader sent its corrupt snapshot. The emptied node then failed at every start, and the leader looked healthy. | Flipping bytes on a running leader after run 2 | Fixed in 006a43f3, with a test in `SnapshotTest`. Not repeated on separate machines. |
-| 6 | An emptied voter exited with status 70 while it awaited its snapshot: 3 exits in 15 recoveries, and none in the 29 of the earlier runs. By reading Ratis, it has no configuration yet, stands for election when its leader is silent, and shuts down on `NOT_IN_CONF`. | Run 3 | **Open.** A restart recovers it. |
-| 7 | After an interrupted snapshot transfer, the leader sends that node nothing for 120 s. Its thread waits in `StreamObserverWithTimeout.acquire`, for the request timeout of 15 s times 8 outstanding chunks. | Run 3, a thread dump | **Open.** It recovers by itself. |
-| 8 | One snapshot installation failed with `NoSuchFileException` on `raft-meta.conf.tmp`, probably from two writers of that file. Finding 7 followed. | Run 3 | **Open.** The next transfer succeeded. |
-| 9 | `SiteClient` does not try another node after `UNKNOWN: channel closed`, which a killed peer can cause. The request got status 500. | Run 3 | **Open** at 9882b19. |
+| 6 | An emptied voter exited with status 70 while it awaited its snapshot: 3 exits in 15 recoveries, and none in the 29 of the earlier runs. By reading Ratis, it has no configuration yet, stands for election when its leader is silent, and shuts down on `NOT_IN_CONF`. | Run 3 | Fixed: [snapshot-transfer.md](snapshot-transfer.md). |
+| 7 | After an interrupted snapshot transfer, the leader sends that node nothing for 120 s. Its thread waits in `StreamObserverWithTimeout.acquire`, for the request timeout of 15 s times 8 outstanding chunks. | Run 3, a thread dump | Fixed there too. |
+| 8 | One snapshot installation failed with `NoSuchFileException` on `raft-meta.conf.tmp`, probably from two writers of that file. Finding 7 followed. | Run 3 | Fixed there too. |
+| 9 | `SiteClient` does not try another node after `UNKNOWN: channel closed`, which a killed peer can cause. The request got status 500. | Run 3 | Fixed, with a test in `SiteClientTest`. |
 
 Findings 6 to 8 delay the return of redundancy, and gave no wrong answer. The first guess was that 006a43f3 had caused them, and that the wait of finding 7 had no end.
 The wait ended, and by reading, the causes are older. Findings 6 and 8 were not reproduced.

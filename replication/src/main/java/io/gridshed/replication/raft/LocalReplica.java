@@ -1,6 +1,5 @@
 package io.gridshed.replication.raft;
 
-import io.gridshed.replication.proto.MemberList;
 import com.google.common.collect.Comparators;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
@@ -8,6 +7,7 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.consensus.Envelope;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.ReplicaView;
+import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
