@@ -37,6 +37,8 @@ collector_options=(
   -Xmn128m
   -XX:G1HeapRegionSize=4m
   -XX:MinHeapFreeRatio=30 -XX:MaxHeapFreeRatio=40
+  # G1 would double a small heap whenever pauses take 1% of the time, which a fixed young generation gains nothing from.
+  -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0
 )
 
 # Prints a file name that depends on the JDK, the jars and the options. JDK 25 itself does not notice every changed jar.
