@@ -8,6 +8,7 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.payload.PayloadReader;
 import io.gridshed.protocol.session.FromNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,12 @@ class CatchUpTest {
         ReadingChunk chunk = ReadingChunk.encodeAll(TestDevice.INTERVAL_SECONDS, List.of(reading))
                 .getFirst();
         List<UploadReply> replies = new ArrayList<>();
-        cell.nodes.getFirst().core.getShards().getOwner(0).handleUpload(0, chunk, (reply, _) -> replies.add(reply));
+        cell.nodes
+                .getFirst()
+                .core
+                .getShards()
+                .getOwner(0)
+                .handleUpload(0, chunk, (reply, _) -> replies.add(PayloadReader.readUploadReply(reply.openReader())));
         cell.runFor(1000);
         return replies.getFirst();
     }

@@ -2,6 +2,7 @@ package io.gridshed.gateway;
 
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class MemoryReadingSink implements ReadingSink {
     }
 
     @Override
-    public UploadRejection findRejection(ReadingChunk chunk) {
+    public UploadRejection findRejection(ChunkView chunk) {
         if (chunk.getFirstIntervalStartMillis() % (1000L * TestDevice.INTERVAL_SECONDS) != 0) {
             return UploadRejection.OFF_GRID;
         }

@@ -106,15 +106,15 @@ class SessionTest {
     void countsOnlyTheOptOutsOfThePresentKeyGeneration() {
         GatewayShard shard = cell.nodes.getFirst().core.getShards().getOwner(3);
         DeviceRegistry registry = cell.log.getCommittedState().getRegistry();
-        shard.handleConfirmation(3, 0, createConfirmation(5));
+        shard.handleConfirmation(3, 0, createConfirmation(5).status());
         cell.log.revokeKey(3);
-        shard.handleConfirmation(3, 0, createConfirmation(7));
+        shard.handleConfirmation(3, 0, createConfirmation(7).status());
         cell.devices.set(3, cell.createDevice(3, 1));
         cell.log.curtailAllDevices("E1");
         cell.runFor(10_000);
         assertThat(cell.devices.get(3).agent.isCurtailing()).isTrue();
 
-        shard.handleConfirmation(3, 1, createConfirmation(1));
+        shard.handleConfirmation(3, 1, createConfirmation(1).status());
 
         assertThat(registry.getOptOutCounter(3)).isEqualTo(1);
         assertThat(cell.log.getCommittedState().getShadows().isCurtailment(3)).isFalse();
@@ -174,10 +174,16 @@ class SessionTest {
         GatewayCore core = cell.nodes.getFirst().core;
         long initialCount = cell.sumCounter(GatewayCounter.CONFIRMATIONS);
         for (int attempt = 0; attempt < 1000; attempt++) {
-            core.getShards().getOwner(3).handleConfirmation(3, 0, createConfirmation(0));
+            core.getShards()
+                    .getOwner(3)
+                    .handleConfirmation(3, 0, createConfirmation(0).status());
         }
-        core.getShards().getOwner(3).handleConfirmation(3, 0, createConfirmation(1));
-        core.getShards().getOwner(5).handleConfirmation(5, 0, createConfirmation(0));
+        core.getShards()
+                .getOwner(3)
+                .handleConfirmation(3, 0, createConfirmation(1).status());
+        core.getShards()
+                .getOwner(5)
+                .handleConfirmation(5, 0, createConfirmation(0).status());
 
         // A burst of 20 from one device, and one from the other.
         assertThat(cell.sumCounter(GatewayCounter.CONFIRMATIONS) - initialCount).isEqualTo(21);

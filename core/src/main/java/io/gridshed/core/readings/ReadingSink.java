@@ -1,6 +1,6 @@
 package io.gridshed.core.readings;
 
-import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.UploadRejection;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,7 +16,7 @@ public interface ReadingSink {
      * Returns why the store cannot hold {@code chunk}, if it is off the interval grid or outside the period that the store
      * covers. A caller must neither submit nor acknowledge such a chunk. The answer needs a valid region clock.
      */
-    default UploadRejection findRejection(ReadingChunk chunk) {
+    default UploadRejection findRejection(ChunkView chunk) {
         return UploadRejection.NONE;
     }
 
@@ -26,7 +26,7 @@ public interface ReadingSink {
     }
 
     /** Returns false if {@code chunk} needs a queue that is full for its device only. The device must then retry. */
-    default boolean hasCapacityFor(int deviceIndex, ReadingChunk chunk) {
+    default boolean hasCapacityFor(int deviceIndex, ChunkView chunk) {
         return true;
     }
 

@@ -16,6 +16,9 @@ public interface ShadowTable {
     /** Returns the whole state. Equal sequence numbers give equal states, on every node. */
     DesiredState getDesiredState(int deviceIndex);
 
+    /** Returns an object with which one thread reads whole states without allocation. */
+    ShadowCursor createCursor();
+
     /** Returns the epoch of the state's sequence number. */
     long getEpoch(int deviceIndex);
 

@@ -1,16 +1,11 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.protocol.message.Action;
-import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.SequenceNumber;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -31,8 +26,12 @@ final class ShadowView implements ShadowTable {
 
     @Override
     public DesiredState getDesiredState(int deviceIndex) {
-        RegionData currentData = data.get();
-        return readState(currentData.shadows::getShadow, currentData.devices, deviceIndex);
+        return createCursor().readState(deviceIndex).toState();
+    }
+
+    @Override
+    public ShadowCursor createCursor() {
+        return new ShadowCursor(data);
     }
 
     @Override
@@ -61,24 +60,8 @@ final class ShadowView implements ShadowTable {
         return getShadow(deviceIndex).getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE;
     }
 
-    /**
-     * The writer releases a device before it changes the type or comfort limit. Columns read between two reads of the
-     * same shadow therefore belong to that shadow.
-     */
-    @SuppressWarnings("ReferenceEquality") // A shadow that was replaced never returns, so identity detects any change.
-    static DesiredState readState(IntFunction<Shadow> shadows, DeviceTable devices, int deviceIndex) {
-        while (true) {
-            Shadow shadow = shadows.apply(deviceIndex);
-            int deviceType = devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
-            int comfortLimit = devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
-            if (shadows.apply(deviceIndex) == shadow) {
-                return deriveState(shadow, deviceIndex, DeviceType.ALL.get(deviceType), comfortLimit);
-            }
-        }
-    }
-
     /** @throws IllegalArgumentException if a value of {@code settings} is out of range */
-    static Action createAction(ActionSettings settings, DeviceType deviceType) {
+    static Action.Curtailment createAction(ActionSettings settings, DeviceType deviceType) {
         return switch (deviceType) {
             case THERMOSTAT ->
                 switch (settings.getThermostatCase()) {
@@ -100,32 +83,7 @@ final class ShadowView implements ShadowTable {
         return data.get().shadows.getShadow(deviceIndex);
     }
 
-    private static DesiredState deriveState(Shadow shadow, int deviceIndex, DeviceType type, int packedComfortLimit) {
-        long restoreMillis = getRestoreMillis(shadow, deviceIndex);
-        Action action = Action.RELEASE;
-        ComfortLimit comfortLimit = ComfortLimit.APPLIANCE_DEFAULT;
-        long expiresAtMillis = 0;
-        if (shadow.getKind() == ShadowKind.SHADOW_KIND_RAMP) {
-            action = new Action.Release(restoreMillis);
-            comfortLimit = ComfortLimit.fromPackedInt(packedComfortLimit);
-        } else if (shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT) {
-            action = createAction(shadow.getActions(), type);
-            comfortLimit = ComfortLimit.fromPackedInt(packedComfortLimit);
-            long leaseEndMillis =
-                    DeviceOffsets.getLeaseEndMillis(shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis());
-            expiresAtMillis = Math.min(leaseEndMillis, Math.min(restoreMillis, shadow.getLimitEndMillis()));
-        }
-        return new DesiredState(
-                new SequenceNumber(shadow.getEpoch(), shadow.getIndex()),
-                shadow.getEventId(),
-                shadow.getEventRevision(),
-                action,
-                comfortLimit,
-                shadow.getNotBeforeMillis(),
-                expiresAtMillis);
-    }
-
-    private static long getRestoreMillis(Shadow shadow, int deviceIndex) {
+    static long getRestoreMillis(Shadow shadow, int deviceIndex) {
         return DeviceOffsets.getRestoreMillis(
                 shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
     }

@@ -154,21 +154,24 @@ class RegionStateMachineTest {
                         .createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
                         .build());
 
-        DesiredState state = ShadowView.readState(
-                deviceIndex -> {
-                    Shadow shadow = shadows.getShadow(deviceIndex);
-                    if (shadow.getIndex() == 1) {
-                        shadows.setShadow(
-                                0,
-                                new EntryContext(1, 2, 0)
-                                        .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
-                                        .build());
-                        devices.setRecord(0, createDevice(1).build());
-                    }
-                    return shadow;
-                },
-                devices,
-                0);
+        DesiredState state = new ShadowCursor(RegionData::new)
+                .readState(
+                        shadows,
+                        (_, deviceIndex) -> {
+                            Shadow shadow = shadows.getShadow(deviceIndex);
+                            if (shadow.getIndex() == 1) {
+                                shadows.setShadow(
+                                        0,
+                                        new EntryContext(1, 2, 0)
+                                                .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
+                                                .build());
+                                devices.setRecord(0, createDevice(1).build());
+                            }
+                            return shadow;
+                        },
+                        devices,
+                        0)
+                .toState();
 
         assertThat(state).isEqualTo(DesiredState.createIdle(new SequenceNumber(1, 2)));
     }

@@ -7,6 +7,7 @@ import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.payload.PayloadReader;
 import io.gridshed.protocol.session.BacklogEndpoint;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromDevice;
@@ -60,7 +61,7 @@ final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
 
     private void handleUpload(int deviceIndex, FromDevice.BacklogUpload upload, PeerAddress sender) {
         worker.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
-            endpoint.writeUploadReply(upload, reply, writer);
+            endpoint.writeUploadReply(upload, PayloadReader.readUploadReply(reply.openReader()), writer);
             output.sendDatagram(writer.getArray(), writer.getLength(), sender, writeDeadlineNanos);
         });
     }

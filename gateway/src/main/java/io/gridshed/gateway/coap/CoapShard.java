@@ -1,5 +1,7 @@
 package io.gridshed.gateway.coap;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionState;
@@ -11,16 +13,17 @@ import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.shard.Responder;
 import io.gridshed.gateway.shard.SessionReplacements;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
-import io.gridshed.protocol.message.Command;
-import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DeviceKeySource;
-import io.gridshed.protocol.session.FromDevice;
+import io.gridshed.protocol.session.DeviceMessage;
+import io.gridshed.protocol.session.FromDevice.Rejection;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.session.ProcessSecret;
 import io.gridshed.protocol.session.ReleaseTokenIssuer;
@@ -52,6 +55,11 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     /** By slot: the key generation at its last use. Most devices keep generation 0 and have no entry. */
     private final Int2IntOpenHashMap keyGenerations = new Int2IntOpenHashMap();
 
+    private final ObjectPool<Exchange> exchanges = new ObjectPool<>(Exchange::new);
+
+    /** What {@link #findCheckedSlot} last read. It precedes the derivation of a key, so it is never newer than that key. */
+    private int checkedKeyGeneration;
+
     CoapShard(
             GatewayShard shard,
             GatewayClock clock,
@@ -70,7 +78,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         this.output = output;
         slots = shard.getSlots();
         replacements = new SessionReplacements(registry, counters);
-        endpoint = new NodeEndpoint(secret, sessions, keys);
+        endpoint = new NodeEndpoint(secret, sessions, keys, this::assignSlot);
         tokens = new ReleaseTokenIssuer(endpoint, keys, state.getShadows()::getDesiredState, random);
     }
 
@@ -85,7 +93,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             handleUnknownSender(array, length, sender);
             return;
         }
-        int slot = getCheckedSlot(deviceIndex);
+        int slot = findCheckedSlot(deviceIndex);
         if (kind == DatagramHeader.Kind.HELLO) {
             counters.incrementCount(GatewayCounter.HANDSHAKES);
             tokens.writeChallenge(header, deviceIndex, slot, writer);
@@ -93,19 +101,19 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             return;
         }
         int previousNonce = header.isUrgentHandshake() && sessions.hasSession(slot) ? sessions.getServerNonce(slot) : 0;
-        FromDevice message = endpoint.verifyDatagram(header, slot);
+        Exchange exchange = exchanges.takeObject();
+        Rejection rejection = endpoint.verifyDatagram(header, slot, exchange.message);
         if (previousNonce != 0 && sessions.getServerNonce(slot) != previousNonce) {
             replacements.recordReplacement(deviceIndex);
         }
-        switch (message) {
-            case FromDevice.Sync sync -> handleSync(deviceIndex, slot, sync, sender.createCopy());
-            case FromDevice.PushResponse response ->
-                shard.handleConfirmation(deviceIndex, keyGenerations.get(slot), response.confirmation());
-            case FromDevice.Upload upload -> handleUpload(deviceIndex, slot, upload, sender.createCopy());
-            case FromDevice.Probe probe ->
-                shard.handleProbe(
-                        deviceIndex, probe.delayMillis(), createResponder(probe.handle(), sender.createCopy()));
-            case FromDevice.Rejection.NO_SESSION -> {
+        if (rejection == null) {
+            exchange.sender.copyFrom(sender);
+            handleMessage(deviceIndex, slot < 0 ? slots.getSlot(deviceIndex) : slot, exchange);
+            return;
+        }
+        exchanges.returnObject(exchange);
+        switch (rejection) {
+            case NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
                 if (isAfterBarrier || barriers.hasCaughtUp() || !header.isUrgentHandshake()) {
                     counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
@@ -115,23 +123,22 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                     repeatAfterBarrier(deviceIndex, Arrays.copyOf(array, length), sender.createCopy());
                 }
             }
-            case FromDevice.Rejection.REPLAY -> counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
-            case FromDevice.Rejection _, FromDevice.BacklogUpload _ ->
-                counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
+            case REPLAY -> counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
+            case UNAUTHENTIC, MALFORMED -> counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
         }
     }
 
     @Override
-    public void sendPush(int deviceIndex, Command command, long writeDeadlineNanos) {
-        int slot = getCheckedSlot(deviceIndex);
-        if (endpoint.writePush(deviceIndex, slot, command, writer) != NodeEndpoint.NO_SESSION) {
+    public void sendPush(int deviceIndex, DesiredStateView state, long deliverByMillis, long writeDeadlineNanos) {
+        int slot = findCheckedSlot(deviceIndex);
+        if (endpoint.writePush(deviceIndex, slot, state, deliverByMillis, writer) != NodeEndpoint.NO_SESSION) {
             addresses.readAddress(slot, pushDestination);
             sendWritten(pushDestination, writeDeadlineNanos);
         }
     }
 
     boolean hasSession(int deviceIndex) {
-        return slots.findSlot(deviceIndex) >= 0 && sessions.hasSession(getCheckedSlot(deviceIndex));
+        return sessions.hasSession(findCheckedSlot(deviceIndex));
     }
 
     /** Any thread may call this; the value may be out of date. */
@@ -179,46 +186,78 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
     }
 
-    private void handleUpload(int deviceIndex, int slot, FromDevice.Upload upload, PeerAddress sender) {
-        if (upload.isNewest()) {
-            addresses.setAddress(slot, sender);
-        }
-        shard.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
-            if (endpoint.writeUploadReply(upload.handle(), getCheckedSlot(deviceIndex), reply, writer)) {
-                sendWritten(sender, writeDeadlineNanos);
+    private void handleMessage(int deviceIndex, int slot, Exchange exchange) {
+        DeviceMessage message = exchange.message;
+        exchange.isOpen = true;
+        switch (message.getKind()) {
+            case SYNC -> {
+                updateAddress(slot, exchange);
+                shard.handleSync(
+                        deviceIndex,
+                        checkedKeyGeneration,
+                        message.getRequest(),
+                        message.isNewest() ? this : null,
+                        exchange);
             }
-        });
-    }
-
-    private void handleSync(int deviceIndex, int slot, FromDevice.Sync sync, PeerAddress sender) {
-        if (sync.isNewest()) {
-            addresses.setAddress(slot, sender);
-        }
-        shard.handleSync(
-                deviceIndex,
-                keyGenerations.get(slot),
-                sync.request(),
-                sync.isNewest() ? this : null,
-                createResponder(sync.handle(), sender));
-    }
-
-    private Responder<SyncReply> createResponder(RequestHandle handle, PeerAddress sender) {
-        return (reply, writeDeadlineNanos) -> {
-            if (endpoint.writeSyncReply(handle, getCheckedSlot(handle.deviceIndex()), reply, writer)) {
-                sendWritten(sender, writeDeadlineNanos);
+            case UPLOAD -> {
+                updateAddress(slot, exchange);
+                shard.handleUpload(deviceIndex, message.getChunk(), exchange);
             }
-        };
+            case PROBE -> {
+                // A probe waits for minutes, so it retains only what its reply needs.
+                RequestHandle handle = message.getHandle().createCopy();
+                PeerAddress sender = exchange.sender.createCopy();
+                shard.handleProbe(
+                        deviceIndex,
+                        message.getProbeDelayMillis(),
+                        (payload, writeDeadlineNanos) ->
+                                sendProtectedReply(handle, sender, payload, writeDeadlineNanos));
+                exchange.skipReply();
+            }
+            case CONFIRMATION -> {
+                shard.handleConfirmation(deviceIndex, checkedKeyGeneration, message.getStatus());
+                exchange.skipReply();
+            }
+        }
     }
 
-    /** Returns the device's slot, after ending its session if its key has been revoked since the last use. */
-    private int getCheckedSlot(int deviceIndex) {
-        int slot = slots.getSlot(deviceIndex);
-        int keyGeneration = registry.getKeyGeneration(deviceIndex);
-        if (keyGeneration != keyGenerations.get(slot)) {
-            keyGenerations.put(slot, keyGeneration);
-            sessions.closeSession(slot);
+    private void updateAddress(int slot, Exchange exchange) {
+        if (exchange.message.isNewest()) {
+            addresses.setAddress(slot, exchange.sender);
+        }
+    }
+
+    private void sendProtectedReply(
+            RequestHandle handle, PeerAddress destination, ByteWriter payload, long writeDeadlineNanos) {
+        if (endpoint.writeEncodedReply(handle, findCheckedSlot(handle.getDeviceIndex()), payload, writer)) {
+            sendWritten(destination, writeDeadlineNanos);
+        }
+    }
+
+    /**
+     * Returns the device's slot, after ending its session if its key has been revoked since the last use. The result is
+     * negative for a device without a slot, so that an unauthenticated datagram takes no memory.
+     */
+    private int findCheckedSlot(int deviceIndex) {
+        int slot = slots.findSlot(deviceIndex);
+        checkedKeyGeneration = registry.getKeyGeneration(deviceIndex);
+        if (slot >= 0) {
+            recordKeyGeneration(slot);
         }
         return slot;
+    }
+
+    private int assignSlot(int deviceIndex) {
+        int slot = slots.getSlot(deviceIndex);
+        recordKeyGeneration(slot);
+        return slot;
+    }
+
+    private void recordKeyGeneration(int slot) {
+        if (checkedKeyGeneration != keyGenerations.get(slot)) {
+            keyGenerations.put(slot, checkedKeyGeneration);
+            sessions.closeSession(slot);
+        }
     }
 
     private void sendRejection(PeerAddress sender) {
@@ -229,5 +268,33 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
 
     private void sendWritten(PeerAddress destination, long writeDeadlineNanos) {
         output.sendDatagram(writer.getArray(), writer.getLength(), destination, writeDeadlineNanos);
+    }
+
+    /** One authentic message and its sender, from its verification until the shard has answered it. */
+    private final class Exchange implements Responder {
+        final DeviceMessage message = new DeviceMessage();
+        final PeerAddress sender = new PeerAddress();
+        boolean isOpen;
+
+        @Override
+        public void sendReply(ByteWriter payload, long writeDeadlineNanos) {
+            closeExchange();
+            sendProtectedReply(message.getHandle(), sender, payload, writeDeadlineNanos);
+        }
+
+        @Override
+        public void skipReply() {
+            closeExchange();
+        }
+
+        /** An exchange that entered the pool twice would carry one device's reply to another. */
+        private void closeExchange() {
+            checkState(
+                    isOpen,
+                    "The request of deviceIndex=%s has already ended",
+                    message.getHandle().getDeviceIndex());
+            isOpen = false;
+            exchanges.returnObject(this);
+        }
     }
 }

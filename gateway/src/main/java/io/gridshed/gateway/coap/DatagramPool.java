@@ -1,8 +1,8 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.socket.PeerAddress;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * once it has run, on any thread. One that a queue drops is left to the garbage collector.
  */
 final class DatagramPool {
-    private static final int CAPACITY = 4096;
 
     /** Every datagram but an upload fits one unit. */
     private static final int BUFFER_UNIT_BYTES = 128;
@@ -27,10 +26,9 @@ final class DatagramPool {
         void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender);
     }
 
-    private final MpscArrayQueue<Task> finishedTasks = new MpscArrayQueue<>(CAPACITY);
+    private final MpscArrayQueue<Task> finishedTasks = new MpscArrayQueue<>(ObjectPool.CAPACITY);
 
-    /** A stack, so that the tasks in use stay in the processor's cache after a burst has enlarged the pool. */
-    private final ArrayDeque<Task> freeTasks = new ArrayDeque<>();
+    private final ObjectPool<Task> freeTasks = new ObjectPool<>(Task::new);
 
     /** Returns a task that passes a copy of the datagram to {@code handler}. Only the socket's thread calls this. */
     Runnable createTask(DatagramHandler handler, int deviceIndex, byte[] array, int length, PeerAddress sender) {
@@ -48,11 +46,9 @@ final class DatagramPool {
 
     private Task takeTask() {
         for (Task task = finishedTasks.relaxedPoll(); task != null; task = finishedTasks.relaxedPoll()) {
-            if (freeTasks.size() < CAPACITY) {
-                freeTasks.addLast(task);
-            }
+            freeTasks.returnObject(task);
         }
-        return freeTasks.isEmpty() ? new Task() : freeTasks.removeLast();
+        return freeTasks.takeObject();
     }
 
     private final class Task implements Runnable {

@@ -2,6 +2,7 @@ package io.gridshed.gateway.mqtt;
 
 import io.gridshed.gateway.shard.DeviceLink;
 import io.gridshed.protocol.message.Command;
+import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.ArrayList;
@@ -64,10 +65,11 @@ final class ConnectionTable implements DeviceLink {
     }
 
     @Override
-    public void sendPush(int deviceIndex, Command command, long writeDeadlineNanos) {
+    public void sendPush(int deviceIndex, DesiredStateView state, long deliverByMillis, long writeDeadlineNanos) {
         DeviceConnection subscriber = findSubscriber(deviceIndex);
         if (subscriber != null) {
-            subscriber.schedulePublication(new Downlink.Push(command), writeDeadlineNanos);
+            subscriber.schedulePublication(
+                    new Downlink.Push(new Command(state.toState(), deliverByMillis)), writeDeadlineNanos);
         }
     }
 }

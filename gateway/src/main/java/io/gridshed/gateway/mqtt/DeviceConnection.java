@@ -5,13 +5,13 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.shard.Responder;
-import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
-import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.mqtt.Uplink;
+import io.gridshed.protocol.payload.PayloadReader;
+import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import io.netty.buffer.ByteBufUtil;
@@ -37,6 +37,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,8 +141,12 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             submitUplink(binding.decodeUplink(new Publication(topic, ByteBufUtil.getBytes(publish.payload()))));
         } catch (MalformedMessageException e) {
             shared.counters().incrementCount(GatewayCounter.MESSAGES_INVALID);
-            this.<String>createResponder(Downlink.ErrorReport::new)
-                    .sendReply(String.valueOf(e.getMessage()), shared.clock().getDefaultWriteDeadlineNanos());
+            DeviceConnection target = findReplyTarget();
+            if (target != null) {
+                target.schedulePublication(
+                        new Downlink.ErrorReport(String.valueOf(e.getMessage())),
+                        shared.clock().getDefaultWriteDeadlineNanos());
+            }
         }
         if (qos == MqttQoS.AT_LEAST_ONCE) {
             writePacket(MqttMessageBuilders.pubAck()
@@ -155,8 +160,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         GatewayShard shard = shared.shards().getOwner(deviceIndex);
         switch (message) {
             case Uplink.Sync sync -> {
-                Responder<SyncReply> responder =
-                        createResponder(reply -> new Downlink.SyncResponse(sync.requestId(), reply));
+                Responder responder = createResponder(
+                        reply -> new Downlink.SyncResponse(sync.requestId(), PayloadReader.readSyncReply(reply)));
                 // A device reports no round-trip time until its first reply after a boot or after its link came up.
                 shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
                         .submitTask(() -> shard.handleSync(
@@ -164,10 +169,13 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             }
             case Uplink.PushResponse response ->
                 shard.getConfirmationQueue()
-                        .submitTask(() ->
-                                shard.handleConfirmation(deviceIndex, login.keyGeneration(), response.confirmation()));
+                        .submitTask(() -> shard.handleConfirmation(
+                                deviceIndex,
+                                login.keyGeneration(),
+                                response.confirmation().status()));
             case Uplink.Upload upload -> {
-                Responder<UploadReply> responder = createResponder(Downlink.UploadResponse::new);
+                Responder responder =
+                        createResponder(reply -> new Downlink.UploadResponse(PayloadReader.readUploadReply(reply)));
                 if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
                     BacklogWorker worker = shared.backlogWorkers().getOwner(deviceIndex);
                     worker.getRequestQueue()
@@ -184,13 +192,17 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
      * Fixes the reply's connection when the request arrives. On a later connection, a rebooted device could take the
      * reply for the answer to a newer request, and so trust an old state and an old time.
      */
-    private <T> Responder<T> createResponder(Function<T, Downlink> toDownlink) {
-        DeviceConnection target = hasSubscribed ? this : shared.table().findSubscriber(login.deviceIndex());
+    private Responder createResponder(Function<ByteReader, Downlink> toDownlink) {
+        DeviceConnection target = findReplyTarget();
         return (reply, writeDeadlineNanos) -> {
             if (target != null) {
-                target.schedulePublication(toDownlink.apply(reply), writeDeadlineNanos);
+                target.schedulePublication(toDownlink.apply(reply.openReader()), writeDeadlineNanos);
             }
         };
+    }
+
+    private @Nullable DeviceConnection findReplyTarget() {
+        return hasSubscribed ? this : shared.table().findSubscriber(login.deviceIndex());
     }
 
     private void handleSubscribe(MqttSubscribeMessage subscribe) {

@@ -1,7 +1,6 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.protocol.message.UploadReply;
 
 /** Takes uploads of buffered readings. It shares no queue or rate limit with the shards. */
 public final class BacklogWorker implements Worker {
@@ -38,7 +37,7 @@ public final class BacklogWorker implements Worker {
     }
 
     /** Takes one chunk, on this worker's thread. The reply follows its commit. */
-    public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
+    public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder responder) {
         if (rateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
         }

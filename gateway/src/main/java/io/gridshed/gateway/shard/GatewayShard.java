@@ -2,14 +2,12 @@ package io.gridshed.gateway.shard;
 
 import io.gridshed.core.observation.DenseSlots;
 import io.gridshed.gateway.shard.WeightedRoundRobin.TrafficClass;
-import io.gridshed.protocol.message.Confirmation;
-import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.protocol.message.StoredRange;
-import io.gridshed.protocol.message.SyncReply;
-import io.gridshed.protocol.message.SyncRequest;
-import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.message.ChunkView;
+import io.gridshed.protocol.message.StatusView;
+import io.gridshed.protocol.message.SyncRequestView;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -61,6 +59,7 @@ public final class GatewayShard implements Worker {
     private final ProbeResponder probes;
     private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
+    private final IntConsumer changeHandler = this::handleShadowChange;
     private long nowMillis;
 
     GatewayShard(
@@ -88,7 +87,7 @@ public final class GatewayShard implements Worker {
         optOuts = handlers.optOuts();
         syncs = handlers.syncs();
         uploads = handlers.uploads();
-        syncReadings = new SyncReadings(uploads);
+        syncReadings = new SyncReadings(uploads, slots);
         probes = new ProbeResponder(clock, counters);
         deferredRequests = new DeferredRequests(barriers, counters);
         trafficClasses = new WeightedRoundRobin(
@@ -166,12 +165,13 @@ public final class GatewayShard implements Worker {
     public void handleSync(
             int deviceIndex,
             int keyGeneration,
-            SyncRequest request,
+            SyncRequestView request,
             @Nullable DeviceLink link,
-            Responder<SyncReply> responder) {
+            Responder responder) {
         // An opt-out is honored whatever the device's request rate.
         optOuts.recordOptOutState(deviceIndex, keyGeneration, request.status());
         if (!tryAdmitRequest(deviceIndex)) {
+            responder.skipReply();
             return;
         }
         counters.incrementCount(GatewayCounter.SYNCS);
@@ -181,34 +181,36 @@ public final class GatewayShard implements Worker {
             sessions.recordSync(slot, request, link, nowMillis);
         }
         recorder.recordStatus(deviceIndex, request.status());
-        ReadingChunk readings = request.readings();
-        StoredRange storedRange = readings == null
-                ? null
+        ChunkView readings = request.readings();
+        int storedCount = readings == null
+                ? 0
                 : syncReadings.addReadings(deviceIndex, slot, readings, request.isHeartbeat(), nowMillis);
-        syncs.addRequest(deviceIndex, request, storedRange, responder, nowMillis);
+        syncs.addRequest(deviceIndex, request, storedCount, responder, nowMillis);
     }
 
     /** Answers after {@code delayMillis}, unless the device has sent another probe by then. */
-    public void handleProbe(int deviceIndex, int delayMillis, Responder<SyncReply> responder) {
+    public void handleProbe(int deviceIndex, int delayMillis, Responder responder) {
         if (tryAdmitRequest(deviceIndex)) {
             probes.addProbe(slots.getSlot(deviceIndex), delayMillis, responder);
         }
     }
 
     /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */
-    public void handleConfirmation(int deviceIndex, int keyGeneration, Confirmation confirmation) {
-        optOuts.recordOptOutState(deviceIndex, keyGeneration, confirmation.status());
+    public void handleConfirmation(int deviceIndex, int keyGeneration, StatusView status) {
+        optOuts.recordOptOutState(deviceIndex, keyGeneration, status);
         if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             counters.incrementCount(GatewayCounter.CONFIRMATIONS);
-            recorder.recordStatus(deviceIndex, confirmation.status());
+            recorder.recordStatus(deviceIndex, status);
         }
     }
 
     /** Takes current readings. The reply follows their commit. */
-    public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder<UploadReply> responder) {
+    public void handleUpload(int deviceIndex, ChunkView chunk, Responder responder) {
         if (tryAdmitRequest(deviceIndex)) {
             sessions.recordContact(slots.getSlot(deviceIndex), nowMillis);
             uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
+        } else {
+            responder.skipReply();
         }
     }
 
@@ -226,12 +228,14 @@ public final class GatewayShard implements Worker {
     private void applyShadowChanges() {
         RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
         if (deviceIndexes != null) {
-            deviceIndexes.forEach((int deviceIndex) -> {
-                int slot = slots.findSlot(deviceIndex);
-                if (slot != DenseSlots.NOT_FOUND) {
-                    pushes.handleCommandChange(slot);
-                }
-            });
+            deviceIndexes.forEach(changeHandler);
+        }
+    }
+
+    private void handleShadowChange(int deviceIndex) {
+        int slot = slots.findSlot(deviceIndex);
+        if (slot != DenseSlots.NOT_FOUND) {
+            pushes.handleCommandChange(slot);
         }
     }
 }

@@ -4,8 +4,7 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.digest.DigestExchange;
-import io.gridshed.protocol.message.DeviceStatus;
-import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.StatusView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
@@ -40,8 +39,8 @@ final class ObservationRecorder {
         this.pushes = pushes;
     }
 
-    void recordStatus(int deviceIndex, DeviceStatus status) {
-        long appliedIndex = getLocalIndex(deviceIndex, status.appliedSequenceNumber());
+    void recordStatus(int deviceIndex, StatusView status) {
+        long appliedIndex = getLocalIndex(deviceIndex, status);
         recordConfirmation(deviceIndex, appliedIndex);
         if (clock.isRegionTimeValid()) {
             long regionTimeMillis = clock.getRegionTimeMillis();
@@ -79,12 +78,13 @@ final class ObservationRecorder {
     }
 
     /**
-     * Returns the index of {@code applied} if this region issued it. An index of another epoch may come from another
+     * Returns the applied index if this region issued it. An index of another epoch may come from another
      * log, and one above the device's shadow would suppress the pushes of later commands.
      */
-    private long getLocalIndex(int deviceIndex, SequenceNumber applied) {
-        return applied.epoch() == shadows.getEpoch(deviceIndex) && applied.index() <= shadows.getIndex(deviceIndex)
-                ? applied.index()
+    private long getLocalIndex(int deviceIndex, StatusView status) {
+        return status.getAppliedEpoch() == shadows.getEpoch(deviceIndex)
+                        && status.getAppliedIndex() <= shadows.getIndex(deviceIndex)
+                ? status.getAppliedIndex()
                 : DeviceObservations.NONE;
     }
 }

@@ -1,7 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.StatusView;
 
 /** Withholds curtailments from the devices of one shard that report an opt-out, and submits it to the control log. */
 final class OptOutRecorder {
@@ -19,7 +19,7 @@ final class OptOutRecorder {
         registry = control.getState().getRegistry();
     }
 
-    void recordOptOutState(int deviceIndex, int keyGeneration, DeviceStatus status) {
+    void recordOptOutState(int deviceIndex, int keyGeneration, StatusView status) {
         if (status.optOutCounter() > 0) {
             sessions.recordOptOutState(slots.getSlot(deviceIndex), keyGeneration, status);
             // Before the catch-up, the key may be a revoked one. The device repeats its counter in every status.

@@ -1,12 +1,13 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.ShadowCursor;
 import io.gridshed.core.region.ShadowTable;
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.gateway.shard.GatewaySettings.PushMode;
-import io.gridshed.protocol.message.Command;
-import io.gridshed.protocol.message.DesiredState;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -35,6 +36,8 @@ final class PushScheduler {
     static final int EXPIRED_SESSION_SECONDS = 600;
 
     private static final int RETRANSMISSION_TICK_MILLIS = 10;
+    private static final int TIMER_BUCKET_COUNT = 1024;
+    private static final int MAX_TIMER_DELAY_MILLIS = 10_000;
 
     /** The attempt count of a new command. Each delay of a standby raises it, so a standby waits at most twice. */
     private static final byte NEW_COMMAND = -2;
@@ -62,7 +65,9 @@ final class PushScheduler {
     private final ShadowTable shadows;
     private final DeviceObservations observations;
     private final SessionStates sessions;
-    private final TimingWheel timers;
+    private final ShadowCursor state;
+    private final TimerWheel timers;
+    private final IntConsumer timeoutHandler = this::enqueueIfUnconfirmed;
     private final PushQueues releases = new PushQueues();
     private final PushQueues curtailments = new PushQueues();
     private final ConfirmationMeter confirmations = new ConfirmationMeter();
@@ -108,7 +113,8 @@ final class PushScheduler {
         this.slots = slots;
         this.sessions = sessions;
         nowMillis = clock.getMonotonicMillis();
-        timers = new TimingWheel(RETRANSMISSION_TICK_MILLIS, nowMillis);
+        state = shadows.createCursor();
+        timers = new TimerWheel(RETRANSMISSION_TICK_MILLIS, TIMER_BUCKET_COUNT, nowMillis);
         timerMillis = nowMillis;
         maxPushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
     }
@@ -122,7 +128,7 @@ final class PushScheduler {
         rateLimit.refillTokens(newMillis - nowMillis, maxPushesPerMillisecond, hasQueuedPushes());
         nowMillis = newMillis;
         timerMillis = Math.max(timerMillis, nowMillis - confirmations.getDelayMillis());
-        timers.advanceTo(timerMillis, this::enqueueIfUnconfirmed);
+        timers.advanceTo(timerMillis, timeoutHandler);
         isSendWindowOpen = false;
         if (!curtailments.isEmpty()) {
             barriers.requestBarrier();
@@ -235,7 +241,7 @@ final class PushScheduler {
         if (isStandby && deferStandbyPush(slot)) {
             return false;
         }
-        DesiredState state = shadows.getDesiredState(deviceIndex);
+        state.readState(deviceIndex);
         if (state.isCurtailment()) {
             if (!isSendWindowOpen) {
                 enqueueIfUnconfirmed(slot);
@@ -248,7 +254,8 @@ final class PushScheduler {
         }
         link.sendPush(
                 deviceIndex,
-                new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
+                state,
+                GatewayClock.computeDeliverByMillis(regionTimeMillis),
                 state.isCurtailment() ? sendWindowEndNanos : releaseDeadlineNanos);
         int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
         countPush(isStandby, attemptCount);
@@ -280,7 +287,7 @@ final class PushScheduler {
     }
 
     private void scheduleTimer(int slot, int delayMillis) {
-        timers.scheduleTimer(slot, delayMillis + (int) (nowMillis - timerMillis));
+        timers.scheduleTimer(slot, Math.min(delayMillis + (int) (nowMillis - timerMillis), MAX_TIMER_DELAY_MILLIS));
     }
 
     private int getRoundTripMillis(int slot) {

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.protocol.message.Limits;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import org.jctools.queues.MessagePassingQueue;
 
 /**
  * Requests that wait for a shard. While it is overloaded, the newest go first: in order of arrival, every reply would
@@ -22,7 +22,11 @@ final class RequestQueue {
     private final GatewayCounters counters;
     private final TaskQueue arrivals;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final LongArrayFIFOQueue arrivalMillis = new LongArrayFIFOQueue();
+    private final MessagePassingQueue.Consumer<Runnable> arrivalHandler = this::addTask;
+
+    /** The low 32 bits of the arrival time of each task. */
+    private final IntDeque arrivalMillis = new IntDeque();
+
     private long nowMillis;
 
     RequestQueue(GatewayCounters counters) {
@@ -38,7 +42,7 @@ final class RequestQueue {
     /** Takes the arrivals, and drops the oldest requests above {@link #CAPACITY} or {@link #MAX_DELAY_MILLIS}. */
     void advanceTo(long newMillis) {
         nowMillis = newMillis;
-        arrivals.drainTasks(this::addTask, ARRIVAL_CAPACITY);
+        arrivals.drainTasks(arrivalHandler, ARRIVAL_CAPACITY);
         while (getOldestDelayMillis() > MAX_DELAY_MILLIS) {
             dropOldestTask();
         }
@@ -63,11 +67,11 @@ final class RequestQueue {
             dropOldestTask();
         }
         tasks.addLast(task);
-        arrivalMillis.enqueue(nowMillis);
+        arrivalMillis.addLast((int) nowMillis);
     }
 
-    private long getOldestDelayMillis() {
-        return tasks.isEmpty() ? 0 : nowMillis - arrivalMillis.firstLong();
+    private int getOldestDelayMillis() {
+        return tasks.isEmpty() ? 0 : (int) nowMillis - arrivalMillis.getFirst();
     }
 
     private void dropOldestTask() {
@@ -76,12 +80,12 @@ final class RequestQueue {
     }
 
     private Runnable removeOldestTask() {
-        arrivalMillis.dequeueLong();
+        arrivalMillis.removeFirst();
         return tasks.removeFirst();
     }
 
     private Runnable removeNewestTask() {
-        arrivalMillis.dequeueLastLong();
+        arrivalMillis.removeLast();
         return tasks.removeLast();
     }
 }

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.protocol.message.DeviceStatus;
-import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.StatusView;
+import io.gridshed.protocol.message.SyncRequestView;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class SessionStates {
         this.registry = registry;
     }
 
-    void recordSync(int slot, SyncRequest request, DeviceLink link, long nowMillis) {
+    void recordSync(int slot, SyncRequestView request, DeviceLink link, long nowMillis) {
         ensureCapacity(slot);
         // Storing an unchanged reference would still make the garbage collector scan its card.
         if (!link.equals(links[slot])) {
@@ -45,7 +45,7 @@ final class SessionStates {
         contactTimeSeconds[slot] = (int) (nowMillis / 1000);
     }
 
-    void recordOptOutState(int slot, int keyGeneration, DeviceStatus status) {
+    void recordOptOutState(int slot, int keyGeneration, StatusView status) {
         ensureCapacity(slot);
         int comparison = Integer.compareUnsigned(keyGeneration, reportGenerations.get(slot));
         if (comparison < 0) {

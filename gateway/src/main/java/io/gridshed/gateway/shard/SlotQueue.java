@@ -1,11 +1,10 @@
 package io.gridshed.gateway.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.Arrays;
 
 /** A FIFO that holds each slot at most once, so that the number of devices bounds it. */
 final class SlotQueue {
-    private final IntArrayFIFOQueue order = new IntArrayFIFOQueue();
+    private final IntDeque order = new IntDeque();
     private long[] memberBits = new long[0];
 
     void addSlot(int slot) {
@@ -15,12 +14,12 @@ final class SlotQueue {
         }
         if ((memberBits[wordIndex] & 1L << slot) == 0) {
             memberBits[wordIndex] |= 1L << slot;
-            order.enqueue(slot);
+            order.addLast(slot);
         }
     }
 
     int removeSlot() {
-        int slot = order.dequeueInt();
+        int slot = order.removeFirst();
         memberBits[slot / Long.SIZE] &= ~(1L << slot);
         return slot;
     }

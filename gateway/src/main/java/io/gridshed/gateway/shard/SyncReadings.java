@@ -1,12 +1,12 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
-import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the readings that a shard's syncs carry. A device repeats them in each sync until a reply acknowledges them,
@@ -21,21 +21,24 @@ final class SyncReadings {
 
     private final UploadBatcher uploads;
     private final ReadingCursor cursor = new ReadingCursor();
+    private final ByteWriter remainderBytes = new ByteWriter(ReadingChunk.MAX_ENCODED_LENGTH);
+    private final ReadingCursor remainderCursor = new ReadingCursor();
+    private final UploadBatcher.CommitListener commitListener;
     private ReadingChunk.Builder builder = new ReadingChunk.Builder(1);
     private int builderIntervalSeconds = 1;
 
     /** Per slot: a hash of consecutive readings, with their count in the bits of {@link #COUNT_MASK}. */
     private long[] fingerprints = new long[0];
 
-    SyncReadings(UploadBatcher uploads) {
+    SyncReadings(UploadBatcher uploads, DeviceSlots slots) {
+        commitListener = (deviceIndex, fingerprint) -> fingerprints[slots.getSlot(deviceIndex)] = fingerprint;
         this.uploads = uploads;
     }
 
-    /** Returns the part of {@code chunk} that is durable, or null, and submits the rest. */
-    @Nullable
-    StoredRange addReadings(int deviceIndex, int slot, ReadingChunk chunk, boolean isHeartbeat, long nowMillis) {
+    /** Returns how many of the first readings of {@code chunk} are durable, and submits the rest. */
+    int addReadings(int deviceIndex, int slot, ChunkView chunk, boolean isHeartbeat, long nowMillis) {
         if (chunk.getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
-            return null;
+            return 0;
         }
         if (slot >= fingerprints.length) {
             fingerprints = Arrays.copyOf(fingerprints, ShardLayout.computeCapacity(slot));
@@ -43,24 +46,18 @@ final class SyncReadings {
         int knownCount = (int) fingerprints[slot] & COUNT_MASK;
         int storedCount = computeFingerprint(chunk, knownCount) == fingerprints[slot] ? knownCount : 0;
         if (storedCount < chunk.getReadingCount()) {
-            ReadingChunk remainder = storedCount == 0 ? chunk : skipReadings(chunk, storedCount);
+            ChunkView remainder = storedCount == 0 ? chunk : skipReadings(chunk, storedCount);
             // After a reply, the device's next chunk starts with the remainder.
-            ReadingChunk nextChunk = isHeartbeat ? chunk : remainder;
+            ChunkView nextChunk = isHeartbeat ? chunk : remainder;
             int precedingCount = isHeartbeat ? storedCount : 0;
-            uploads.addUpload(
-                    deviceIndex,
-                    remainder,
-                    (reply, _) -> {
-                        if (reply.storedCount() > 0) {
-                            fingerprints[slot] = computeFingerprint(nextChunk, precedingCount + reply.storedCount());
-                        }
-                    },
-                    nowMillis);
+            ChunkView accepted = uploads.truncateChunk(deviceIndex, remainder);
+            long fingerprint = computeFingerprint(nextChunk, precedingCount + accepted.getReadingCount());
+            uploads.addWithoutReply(deviceIndex, accepted, commitListener, fingerprint, nowMillis);
         }
-        return storedCount == 0 ? null : new StoredRange(chunk.getFirstIntervalStartMillis(), storedCount);
+        return storedCount;
     }
 
-    private long computeFingerprint(ReadingChunk chunk, int maxReadingCount) {
+    private long computeFingerprint(ChunkView chunk, int maxReadingCount) {
         long hash = mixHash(mixHash(0, chunk.getFirstIntervalStartMillis()), chunk.getIntervalSeconds());
         int readingCount = 0;
         for (openCursor(chunk); readingCount < maxReadingCount && cursor.advanceReading(); readingCount++) {
@@ -74,7 +71,8 @@ final class SyncReadings {
         return HashCommon.murmurHash3(hash ^ value);
     }
 
-    private ReadingChunk skipReadings(ReadingChunk chunk, int skippedCount) {
+    /** The result is valid until the next call. */
+    private ChunkView skipReadings(ChunkView chunk, int skippedCount) {
         if (builderIntervalSeconds != chunk.getIntervalSeconds()) {
             builderIntervalSeconds = chunk.getIntervalSeconds();
             builder = new ReadingChunk.Builder(builderIntervalSeconds);
@@ -82,13 +80,19 @@ final class SyncReadings {
         openCursor(chunk);
         for (int index = 0; cursor.advanceReading(); index++) {
             if (index >= skippedCount) {
-                builder.tryAdd(cursor.toReading());
+                builder.tryAdd(
+                        cursor.getIntervalStartMillis(),
+                        cursor.getEnergyWattHours(),
+                        cursor.getCurtailedSeconds(),
+                        cursor.getEpoch(),
+                        cursor.getIndex());
             }
         }
-        return builder.build();
+        builder.buildInto(remainderBytes.clearBytes());
+        return remainderCursor.openChunk(remainderBytes.getArray(), 0, remainderBytes.getLength());
     }
 
-    private void openCursor(ReadingChunk chunk) {
-        cursor.openChunk(chunk.getEncoded(), 0, chunk.getEncoded().length);
+    private void openCursor(ChunkView chunk) {
+        cursor.openChunk(chunk.getArray(), chunk.getOffset(), chunk.getLength());
     }
 }

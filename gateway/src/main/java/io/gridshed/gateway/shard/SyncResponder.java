@@ -1,21 +1,22 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.ShadowCursor;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
-import io.gridshed.protocol.message.Command;
-import io.gridshed.protocol.message.DesiredState;
-import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.ChunkView;
+import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.message.NodeList;
-import io.gridshed.protocol.message.SequenceNumber;
-import io.gridshed.protocol.message.StoredRange;
+import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncReply;
-import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.SyncRequestView;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.protocol.payload.PayloadWriter;
+import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
 final class SyncResponder {
@@ -24,20 +25,22 @@ final class SyncResponder {
 
     private static final long KEEPALIVE_BARRIER_AGE_NANOS = 2_000_000_000L;
     private static final int MAX_PENDING_COUNT = 1 << 16;
-    private static final SyncReply UNAVAILABLE = new SyncReply.Unavailable(1000);
 
     record NodeLists(String ownRegion, Map<String, NodeList> byRegion) {}
 
     /** The sources of the two permissions in a reply. */
     record Grants(BacklogCreditAllocator credits, DatagramBudget budget) {}
 
-    private record PendingSync(
-            int deviceIndex,
-            SyncRequest request,
-            @Nullable StoredRange storedRange,
-            Responder<SyncReply> responder,
-            long barrierNumber,
-            long deadlineMillis) {}
+    /** Reused through {@link #pendingSyncPool}. */
+    @SuppressWarnings("NullAway.Init")
+    private static final class PendingSync {
+        int deviceIndex;
+        SyncRequestView request;
+        int storedCount;
+        Responder responder;
+        long barrierNumber;
+        long deadlineMillis;
+    }
 
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
@@ -50,6 +53,9 @@ final class SyncResponder {
     private final SessionStates sessions;
     private final PushScheduler pushes;
     private final NodeList nodeList;
+    private final ShadowCursor state;
+    private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+    private final ObjectPool<PendingSync> pendingSyncPool = new ObjectPool<>(PendingSync::new);
 
     /** Ordered by barrier number. */
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
@@ -75,23 +81,28 @@ final class SyncResponder {
         this.slots = slots;
         this.sessions = sessions;
         this.pushes = pushes;
+        state = shadows.createCursor();
         nodeList = Objects.requireNonNull(nodeLists.byRegion().get(nodeLists.ownRegion()));
     }
 
-    void addRequest(
-            int deviceIndex,
-            SyncRequest request,
-            @Nullable StoredRange storedRange,
-            Responder<SyncReply> responder,
-            long nowMillis) {
+    /** @param storedCount how many of the first readings in {@code request} are durable */
+    void addRequest(int deviceIndex, SyncRequestView request, int storedCount, Responder responder, long nowMillis) {
         if (isKeepalive(deviceIndex, request)) {
             if (!request.isHeartbeat()) {
-                responder.sendReply(SyncReply.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
+                responder.sendReply(SyncPayloads.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
+            } else {
+                responder.skipReply();
             }
         } else if (pendingSyncs.size() >= MAX_PENDING_COUNT) {
             sendUnavailable(responder);
         } else {
-            awaitNextBarrier(deviceIndex, request, storedRange, responder, nowMillis + BARRIER_TIMEOUT_MILLIS);
+            PendingSync sync = pendingSyncPool.takeObject();
+            sync.deviceIndex = deviceIndex;
+            sync.request = request;
+            sync.storedCount = storedCount;
+            sync.responder = responder;
+            sync.deadlineMillis = nowMillis + BARRIER_TIMEOUT_MILLIS;
+            awaitNextBarrier(sync);
         }
     }
 
@@ -108,24 +119,19 @@ final class SyncResponder {
         int handledCount = 0;
         for (; handledCount < Worker.BATCH_SIZE && !pendingSyncs.isEmpty(); handledCount++) {
             PendingSync sync = pendingSyncs.getFirst();
-            boolean hasBarrier = isClockValid && sync.barrierNumber() <= barrier.number();
-            boolean isExpired = !isClockValid || nowMillis >= sync.deadlineMillis();
+            boolean hasBarrier = isClockValid && sync.barrierNumber <= barrier.number();
+            boolean isExpired = !isClockValid || nowMillis >= sync.deadlineMillis;
             if (!hasBarrier && !isExpired) {
                 break;
             }
             pendingSyncs.removeFirst();
             if (hasBarrier && trySendReply(sync, barrier, isSendWindowOpen, regionTimeMillis, nowMillis)) {
-                continue;
-            }
-            if (isExpired) {
-                sendUnavailable(sync.responder());
+                pendingSyncPool.returnObject(sync);
+            } else if (isExpired) {
+                sendUnavailable(sync.responder);
+                pendingSyncPool.returnObject(sync);
             } else {
-                awaitNextBarrier(
-                        sync.deviceIndex(),
-                        sync.request(),
-                        sync.storedRange(),
-                        sync.responder(),
-                        sync.deadlineMillis());
+                awaitNextBarrier(sync);
             }
         }
         return handledCount > 0;
@@ -135,15 +141,15 @@ final class SyncResponder {
      * Returns whether the node has nothing to tell the sender of a heartbeat or of a standby's sync. A node without a
      * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
      */
-    private boolean isKeepalive(int deviceIndex, SyncRequest request) {
+    private boolean isKeepalive(int deviceIndex, SyncRequestView request) {
         if (request.isPrimary() && (!request.isHeartbeat() || request.nodeListVersion() != nodeList.getVersion())) {
             return false;
         }
-        SequenceNumber applied = request.status().appliedSequenceNumber();
+        StatusView status = request.status();
         long recentNanos = clock.getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
         Barrier barrier = barriers.getNewestCompleted();
-        boolean isCurrent =
-                applied.index() == shadows.getIndex(deviceIndex) && applied.epoch() == shadows.getEpoch(deviceIndex);
+        boolean isCurrent = status.getAppliedIndex() == shadows.getIndex(deviceIndex)
+                && status.getAppliedEpoch() == shadows.getEpoch(deviceIndex);
         // A reply would duplicate the push, and the device would confirm it with a further exchange.
         return barrier.number() > 0
                 && barrier.isSendWindowOpen(recentNanos)
@@ -154,10 +160,10 @@ final class SyncResponder {
     /** Returns false for a curtailment outside the send window, or one that an uncommitted opt-out will release. */
     private boolean trySendReply(
             PendingSync sync, Barrier barrier, boolean isSendWindowOpen, long regionTimeMillis, long nowMillis) {
-        int deviceIndex = sync.deviceIndex();
-        SyncRequest request = sync.request();
+        int deviceIndex = sync.deviceIndex;
+        SyncRequestView request = sync.request;
         boolean isOwned = registry.isOwned(deviceIndex);
-        DesiredState state = shadows.getDesiredState(deviceIndex);
+        state.readState(deviceIndex);
         if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
             return true;
         }
@@ -168,51 +174,51 @@ final class SyncResponder {
         UploadCredit credit = request.isPrimary()
                 ? grants.credits().grantCredit(request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
-        var reply = new SyncReply.Current(
+        PayloadWriter.writeCurrentState(
+                reply.clearBytes(),
                 regionTimeMillis,
-                new Command(state, GatewayClock.computeDeliverByMillis(regionTimeMillis)),
+                state,
+                GatewayClock.computeDeliverByMillis(regionTimeMillis),
                 credit,
-                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList,
+                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList);
+        ChunkView readings = request.readings();
+        PayloadWriter.writeCurrentExtensions(
+                reply,
                 grants.budget().computeRequestIntervalMillis(sessions.getSessionCount()),
-                sync.storedRange());
-        sync.responder()
-                .sendReply(
-                        reply,
-                        state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
-        if (state.sequenceNumber().isNewerThan(request.status().appliedSequenceNumber())) {
+                readings == null ? 0 : readings.getFirstIntervalStartMillis(),
+                sync.storedCount);
+        sync.responder.sendReply(
+                reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
+        if (request.status().isBehind(state)) {
             pushes.handleReplySent(slot);
         }
         return true;
     }
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
-    private static boolean needsRelease(DeviceStatus status, DesiredState release) {
-        SequenceNumber applied = status.appliedSequenceNumber();
-        return !applied.equals(SequenceNumber.ZERO) && release.sequenceNumber().isNewerThan(applied);
+    private static boolean needsRelease(StatusView status, DesiredStateView release) {
+        return (status.getAppliedEpoch() != 0 || status.getAppliedIndex() != 0) && status.isBehind(release);
     }
 
     /** Returns false for a removed device, which has no destination and keeps receiving its last release. */
     private boolean trySendRedirect(PendingSync sync) {
-        NodeList destination = nodeLists.byRegion().get(registry.getDestinationRegion(sync.deviceIndex()));
+        NodeList destination = nodeLists.byRegion().get(registry.getDestinationRegion(sync.deviceIndex));
         if (destination != null) {
             counters.incrementCount(GatewayCounter.SYNCS_REDIRECTED);
-            sync.responder().sendReply(new SyncReply.Redirect(destination), clock.getDefaultWriteDeadlineNanos());
+            sync.responder.sendReply(
+                    SyncPayloads.encodeReply(new SyncReply.Redirect(destination)),
+                    clock.getDefaultWriteDeadlineNanos());
         }
         return destination != null;
     }
 
-    private void awaitNextBarrier(
-            int deviceIndex,
-            SyncRequest request,
-            @Nullable StoredRange storedRange,
-            Responder<SyncReply> responder,
-            long deadlineMillis) {
-        pendingSyncs.addLast(new PendingSync(
-                deviceIndex, request, storedRange, responder, barriers.getNextNumber(), deadlineMillis));
+    private void awaitNextBarrier(PendingSync sync) {
+        sync.barrierNumber = barriers.getNextNumber();
+        pendingSyncs.addLast(sync);
     }
 
-    private void sendUnavailable(Responder<SyncReply> responder) {
+    private void sendUnavailable(Responder responder) {
         counters.incrementCount(GatewayCounter.SYNCS_UNAVAILABLE);
-        responder.sendReply(UNAVAILABLE, clock.getDefaultWriteDeadlineNanos());
+        responder.sendReply(SyncPayloads.UNAVAILABLE, clock.getDefaultWriteDeadlineNanos());
     }
 }

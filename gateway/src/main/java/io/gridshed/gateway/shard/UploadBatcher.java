@@ -3,24 +3,48 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.protocol.coap.Coap;
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
-import io.gridshed.protocol.message.UploadReply;
+import io.gridshed.protocol.payload.PayloadWriter;
+import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Batches one worker's uploads into the readings log, and acknowledges each once its batch is durable. */
 final class UploadBatcher {
     private static final int BATCH_INTERVAL_MILLIS = 50;
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
-    private record PendingUpload(
-            int deviceIndex, long firstIntervalStartMillis, int readingCount, Responder<UploadReply> responder) {}
+    /** Learns that readings which need no reply are durable. */
+    @FunctionalInterface
+    interface CommitListener {
+        void handleCommit(int deviceIndex, long tag);
+    }
 
-    private record SubmittedBatch(CompletableFuture<Void> commit, ArrayDeque<PendingUpload> uploads) {}
+    /** Has a responder or a listener. Reused through {@link #uploadPool}. */
+    private static final class PendingUpload {
+        int deviceIndex;
+        long firstIntervalStartMillis;
+        int readingCount;
+
+        @Nullable
+        Responder responder;
+
+        @Nullable
+        CommitListener listener;
+
+        long tag;
+
+        @Nullable
+        CompletableFuture<Void> commit;
+    }
 
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
@@ -29,12 +53,14 @@ final class UploadBatcher {
     private final BacklogCreditAllocator credits;
     private final ReadingSink sink;
     private final ReadingSink.Priority priority;
-    private final ArrayDeque<SubmittedBatch> submittedBatches = new ArrayDeque<>();
+    private final ObjectPool<PendingUpload> uploadPool = new ObjectPool<>(PendingUpload::new);
+    private final ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
+    private final ArrayDeque<PendingUpload> submittedUploads = new ArrayDeque<>();
     private final IntSet pendingBacklogDevices = new IntOpenHashSet();
+    private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
     private ReadingBatch openBatch = new ReadingBatch();
-    private ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
+
     private long openIntervalNumber;
-    private int pendingCount;
 
     UploadBatcher(
             GatewayClock clock,
@@ -53,15 +79,33 @@ final class UploadBatcher {
         this.priority = priority;
     }
 
-    void addUpload(int deviceIndex, ReadingChunk uploaded, Responder<UploadReply> responder, long nowMillis) {
-        ReadingChunk chunk = truncateChunk(
-                uploaded, Math.min(countPastReadings(uploaded), countReadingsBeforeRelease(deviceIndex, uploaded)));
-        var upload =
-                new PendingUpload(deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getReadingCount(), responder);
+    void addUpload(int deviceIndex, ChunkView uploaded, Responder responder, long nowMillis) {
         // While the log is slow, a retransmission must not add to its load. The original's reply answers it.
         if (priority == ReadingSink.Priority.BACKLOG && pendingBacklogDevices.contains(deviceIndex)) {
+            responder.skipReply();
             return;
         }
+        PendingUpload upload = uploadPool.takeObject();
+        upload.responder = responder;
+        addChunk(deviceIndex, truncateChunk(deviceIndex, uploaded), upload, nowMillis);
+    }
+
+    /**
+     * Passes {@code tag} to {@code listener} if and when all of {@code chunk} is durable.
+     *
+     * @param chunk a result of {@link #truncateChunk}
+     */
+    void addWithoutReply(int deviceIndex, ChunkView chunk, CommitListener listener, long tag, long nowMillis) {
+        PendingUpload upload = uploadPool.takeObject();
+        upload.listener = listener;
+        upload.tag = tag;
+        addChunk(deviceIndex, chunk, upload, nowMillis);
+    }
+
+    private void addChunk(int deviceIndex, ChunkView chunk, PendingUpload upload, long nowMillis) {
+        upload.deviceIndex = deviceIndex;
+        upload.firstIntervalStartMillis = chunk.getFirstIntervalStartMillis();
+        upload.readingCount = chunk.getReadingCount();
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
         // A node that has not caught up may have authenticated a revoked key.
@@ -73,23 +117,22 @@ final class UploadBatcher {
             counters.incrementCount(GatewayCounter.UPLOADS_REFUSED);
             // The rest of a backlog may follow a rejected chunk at once. Any other early retry would be refused again.
             boolean mayContinue = rejection != UploadRejection.NONE && priority == ReadingSink.Priority.BACKLOG;
-            sendReply(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
+            finishUpload(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
             return;
         }
-        if (pendingCount >= MAX_PENDING_COUNT || !sink.hasCapacityFor(deviceIndex, chunk)) {
+        if (openUploads.size() + submittedUploads.size() >= MAX_PENDING_COUNT
+                || !sink.hasCapacityFor(deviceIndex, chunk)) {
             sendOutcome(upload, false, nowMillis);
             return;
         }
-        byte[] encoded = chunk.getEncoded();
-        if (!openBatch.hasRoomFor(encoded.length)) {
+        if (!openBatch.hasRoomFor(chunk.getLength())) {
             submitOpenBatch();
         }
         if (openBatch.isEmpty()) {
             openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
         }
-        openBatch.addChunk(deviceIndex, encoded, 0, encoded.length);
+        openBatch.addChunk(deviceIndex, chunk.getArray(), chunk.getOffset(), chunk.getLength());
         openUploads.addLast(upload);
-        pendingCount++;
         if (priority == ReadingSink.Priority.BACKLOG) {
             pendingBacklogDevices.add(deviceIndex);
         }
@@ -100,27 +143,22 @@ final class UploadBatcher {
         if (!openBatch.isEmpty() && nowMillis / BATCH_INTERVAL_MILLIS != openIntervalNumber) {
             submitOpenBatch();
         }
-        SubmittedBatch oldest = submittedBatches.peekFirst();
-        if (oldest == null || !oldest.commit().isDone()) {
-            return false;
+        int finishedCount = 0;
+        for (; finishedCount < Worker.BATCH_SIZE && !submittedUploads.isEmpty(); finishedCount++) {
+            CompletableFuture<Void> commit = Objects.requireNonNull(submittedUploads.getFirst().commit);
+            if (!commit.isDone()) {
+                break;
+            }
+            PendingUpload upload = submittedUploads.removeFirst();
+            pendingBacklogDevices.remove(upload.deviceIndex);
+            sendOutcome(upload, !commit.isCompletedExceptionally(), nowMillis);
         }
-        boolean isDurable = !oldest.commit().isCompletedExceptionally();
-        for (int sentCount = 0;
-                sentCount < Worker.BATCH_SIZE && !oldest.uploads().isEmpty();
-                sentCount++) {
-            PendingUpload upload = oldest.uploads().removeFirst();
-            pendingBacklogDevices.remove(upload.deviceIndex());
-            sendOutcome(upload, isDurable, nowMillis);
-            pendingCount--;
-        }
-        if (oldest.uploads().isEmpty()) {
-            submittedBatches.removeFirst();
-        }
-        return true;
+        return finishedCount > 0;
     }
 
-    /** Returns the first {@code readingCount} readings, or all of {@code chunk} if that would leave none. */
-    private static ReadingChunk truncateChunk(ReadingChunk chunk, long readingCount) {
+    /** Returns the first readings that this region can store now, or all of {@code chunk} if that would leave none. */
+    ChunkView truncateChunk(int deviceIndex, ChunkView chunk) {
+        long readingCount = Math.min(countPastReadings(chunk), countReadingsBeforeRelease(deviceIndex, chunk));
         return readingCount <= 0 || readingCount >= chunk.getReadingCount()
                 ? chunk
                 : ReadingChunk.encodeAll(
@@ -128,27 +166,30 @@ final class UploadBatcher {
                         .getFirst();
     }
 
-    private long countPastReadings(ReadingChunk chunk) {
+    private long countPastReadings(ChunkView chunk) {
         return (sink.getMaxEndMillis() - chunk.getFirstIntervalStartMillis()) / (1000L * chunk.getIntervalSeconds());
     }
 
     /** A reading belongs to the owner at the start of its interval. The sink forwards those of earlier owners. */
-    private long countReadingsBeforeRelease(int deviceIndex, ReadingChunk chunk) {
+    private long countReadingsBeforeRelease(int deviceIndex, ChunkView chunk) {
         return Math.ceilDiv(
                 registry.getOwnershipEndMillis(deviceIndex) - chunk.getFirstIntervalStartMillis(),
                 1000L * chunk.getIntervalSeconds());
     }
 
-    private boolean isAcceptable(int deviceIndex, ReadingChunk chunk) {
+    private boolean isAcceptable(int deviceIndex, ChunkView chunk) {
         return (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
                 && countReadingsBeforeRelease(deviceIndex, chunk) > 0;
     }
 
     private void submitOpenBatch() {
-        submittedBatches.addLast(new SubmittedBatch(sink.submitBatch(openBatch, priority), openUploads));
+        CompletableFuture<Void> commit = sink.submitBatch(openBatch, priority);
         openBatch = new ReadingBatch();
-        openUploads = new ArrayDeque<>();
+        while (!openUploads.isEmpty()) {
+            submittedUploads.addLast(openUploads.removeFirst());
+            submittedUploads.getLast().commit = commit;
+        }
     }
 
     private void sendOutcome(PendingUpload upload, boolean isDurable, long nowMillis) {
@@ -157,22 +198,28 @@ final class UploadBatcher {
             credit = isDurable ? BacklogCreditAllocator.CONTINUATION : credits.scheduleRetry(nowMillis);
         }
         if (isDurable) {
-            counters.addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount());
+            counters.addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount);
         } else {
             counters.incrementCount(GatewayCounter.UPLOADS_DEFERRED);
         }
-        sendReply(upload, isDurable ? upload.readingCount() : 0, credit, UploadRejection.NONE);
+        finishUpload(upload, isDurable ? upload.readingCount : 0, credit, UploadRejection.NONE);
     }
 
-    private void sendReply(PendingUpload upload, int storedCount, UploadCredit credit, UploadRejection rejection) {
-        upload.responder()
-                .sendReply(
-                        new UploadReply(
-                                upload.firstIntervalStartMillis(),
-                                storedCount,
-                                credit,
-                                rejection,
-                                rejection == UploadRejection.NONE ? 0 : upload.readingCount()),
-                        clock.getDefaultWriteDeadlineNanos());
+    private void finishUpload(PendingUpload upload, int storedCount, UploadCredit credit, UploadRejection rejection) {
+        if (upload.responder != null) {
+            PayloadWriter.writeUploadReply(
+                    reply.clearBytes(),
+                    upload.firstIntervalStartMillis,
+                    storedCount,
+                    credit,
+                    rejection,
+                    upload.readingCount);
+            upload.responder.sendReply(reply, clock.getDefaultWriteDeadlineNanos());
+        } else if (storedCount > 0) {
+            Objects.requireNonNull(upload.listener).handleCommit(upload.deviceIndex, upload.tag);
+        }
+        upload.responder = null;
+        upload.listener = null;
+        uploadPool.returnObject(upload);
     }
 }

@@ -1,12 +1,12 @@
 package io.gridshed.gateway.socket;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET6;
 import static io.gridshed.gateway.socket.NativeBuffer.SOCKADDR_SIZE;
 
 import io.gridshed.gateway.socket.SystemCalls.Function;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.function.LongSupplier;
@@ -90,15 +90,11 @@ final class LinuxSocket implements BatchSocket {
 
     @Override
     public int receiveDatagrams(DatagramInput input) {
-        int count = system.callFunction(Function.RECVMMSG, descriptor, received.getHeaderPointer(0), BATCH_SIZE, 0, 0);
-        if (count < 0) {
-            return switch (system.getErrorNumber()) {
-                case SystemCalls.EAGAIN, SystemCalls.EINTR, SystemCalls.ENOMEM -> 0;
-                default ->
-                    throw new UncheckedIOException(
-                            "Cannot receive on UDP port=" + localPort, system.createException(Function.RECVMMSG));
-            };
-        }
+        checkState(descriptor != CLOSED_DESCRIPTOR, "The socket of UDP port=%s is closed", localPort);
+        // An open, unconnected socket fails only with EAGAIN, EINTR or ENOMEM, which all mean that the caller polls
+        // again.
+        int count =
+                SystemCalls.transferMessages(Function.RECVMMSG, descriptor, received.getHeaderPointer(0), BATCH_SIZE);
         for (int index = 0; index < count; index++) {
             input.receiveDatagram(receivedPayload, received.readMessage(index, receivedPayload, sender), sender);
         }
@@ -178,7 +174,7 @@ final class LinuxSocket implements BatchSocket {
             count++;
         }
         long headers = pending.getHeaderPointer(startIndex);
-        return count == 0 ? 0 : Math.max(0, system.callFunction(Function.SENDMMSG, descriptor, headers, count, 0, 0));
+        return count == 0 ? 0 : SystemCalls.transferMessages(Function.SENDMMSG, descriptor, headers, count);
     }
 
     private static boolean hasIpv6() {

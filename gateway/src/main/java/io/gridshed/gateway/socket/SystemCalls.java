@@ -16,9 +16,6 @@ import java.util.Locale;
 /** Calls the C library's socket functions on 64-bit Linux, and keeps the last {@code errno}. Not thread-safe. */
 @SuppressWarnings("restricted")
 final class SystemCalls {
-    static final int EINTR = 4;
-    static final int EAGAIN = 11;
-    static final int ENOMEM = 12;
     static final int EAFNOSUPPORT = 97;
 
     /** Each takes at most five integers or pointers, and returns an int that is negative on failure. */
@@ -43,13 +40,15 @@ final class SystemCalls {
 
     /**
      * Both supported calling conventions pass these arguments in registers, of which a function ignores the unused ones.
-     * One handle thus serves all functions, and a node's start links one stub instead of eight.
+     * One signature thus serves all functions, and a node's start links two stubs instead of eight.
      */
-    private static final MethodHandle DOWNCALL = Linker.nativeLinker()
-            .downcallHandle(
-                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                    Linker.Option.captureCallState("errno"));
+    private static final FunctionDescriptor SIGNATURE =
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
+    private static final MethodHandle DOWNCALL =
+            Linker.nativeLinker().downcallHandle(SIGNATURE, Linker.Option.captureCallState("errno"));
+    private static final MethodHandle DOWNCALL_WITHOUT_ERRNO =
+            Linker.nativeLinker().downcallHandle(SIGNATURE);
     private static final long ERRNO_OFFSET =
             Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
 
@@ -58,6 +57,19 @@ final class SystemCalls {
     int callFunction(Function function, long first, long second, long third, long fourth, long fifth) {
         try {
             return (int) DOWNCALL.invokeExact(function.symbol, callState, first, second, third, fourth, fifth);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call function=" + function.getSymbolName(), e);
+        }
+    }
+
+    /**
+     * Calls {@code recvmmsg} or {@code sendmmsg}, and returns the number of messages, or 0 on failure. It does not keep
+     * {@code errno}, for which the JDK allocates at each call until C2 has compiled the caller.
+     */
+    static int transferMessages(Function function, int descriptor, long headerPointer, int maxCount) {
+        try {
+            return Math.max(0, (int) DOWNCALL_WITHOUT_ERRNO.invokeExact(
+                    function.symbol, (long) descriptor, headerPointer, (long) maxCount, 0L, 0L));
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call function=" + function.getSymbolName(), e);
         }

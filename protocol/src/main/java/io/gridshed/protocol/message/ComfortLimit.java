@@ -21,6 +21,14 @@ public record ComfortLimit(int minimumTenths, int maximumTenths) {
     }
 
     public static ComfortLimit fromPackedInt(int packed) {
-        return packed == 0 ? APPLIANCE_DEFAULT : new ComfortLimit(packed & 0xFFFF, packed >>> 16);
+        return packed == 0 ? APPLIANCE_DEFAULT : new ComfortLimit(unpackMinimum(packed), unpackMaximum(packed));
+    }
+
+    public static int unpackMinimum(int packed) {
+        return packed & 0xFFFF;
+    }
+
+    public static int unpackMaximum(int packed) {
+        return packed >>> 16;
     }
 }

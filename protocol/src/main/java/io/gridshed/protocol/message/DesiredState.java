@@ -1,5 +1,7 @@
 package io.gridshed.protocol.message;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The whole desired state of one device. No field changes without a new sequence number.
  *
@@ -14,7 +16,8 @@ public record DesiredState(
         Action action,
         ComfortLimit comfortLimit,
         long notBeforeMillis,
-        long expiresAtMillis) {
+        long expiresAtMillis)
+        implements DesiredStateView {
 
     public DesiredState {
         Limits.checkIdentifier("eventId", eventId);
@@ -28,7 +31,28 @@ public record DesiredState(
         return new DesiredState(sequenceNumber, "", 0, Action.RELEASE, ComfortLimit.APPLIANCE_DEFAULT, 0, 0);
     }
 
-    public boolean isCurtailment() {
-        return action instanceof Action.Curtailment;
+    @Override
+    public long getEpoch() {
+        return sequenceNumber.epoch();
+    }
+
+    @Override
+    public long getIndex() {
+        return sequenceNumber.index();
+    }
+
+    @Override
+    public int getPackedComfortLimit() {
+        return comfortLimit.toPackedInt();
+    }
+
+    @Override
+    public Action.@Nullable Curtailment getCurtailment() {
+        return action instanceof Action.Curtailment curtailment ? curtailment : null;
+    }
+
+    @Override
+    public long getReleaseAtMillis() {
+        return action instanceof Action.Release release ? release.releaseAtMillis() : 0;
     }
 }

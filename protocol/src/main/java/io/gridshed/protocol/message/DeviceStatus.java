@@ -20,7 +20,8 @@ public record DeviceStatus(
         int optOutCounter,
         long energyJoules,
         long uptimeMillis,
-        int powerWatts) {
+        int powerWatts)
+        implements StatusView {
     /** The power of a device that has no meter, or whose meter does not answer. It is never treated as 0. */
     public static final int UNKNOWN_POWER = Integer.MIN_VALUE;
 
@@ -29,7 +30,13 @@ public record DeviceStatus(
         Limits.checkTime("uptimeMillis", uptimeMillis);
     }
 
-    public boolean hasPower() {
-        return powerWatts != UNKNOWN_POWER;
+    @Override
+    public long getAppliedEpoch() {
+        return appliedSequenceNumber.epoch();
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedSequenceNumber.index();
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A reading without a status repeats the previous one. Before the first reading, all previous values are 0.
  */
-public final class ReadingChunk {
+public final class ReadingChunk implements ChunkView {
     public static final int FORMAT_VERSION = 1;
     public static final int MAX_READING_COUNT = 1024;
     public static final int MAX_INTERVAL_SECONDS = 86_400;
@@ -82,37 +82,34 @@ public final class ReadingChunk {
         return encoded;
     }
 
+    @Override
     public int getIntervalSeconds() {
         return intervalSeconds;
     }
 
+    @Override
     public long getFirstIntervalStartMillis() {
         return firstIntervalStartMillis;
     }
 
-    public long getLastIntervalStartMillis() {
-        return getEndMillis() - 1000L * intervalSeconds;
-    }
-
-    /** Returns the end of the last interval. */
-    public long getEndMillis() {
-        return firstIntervalStartMillis + readingCount * 1000L * intervalSeconds;
-    }
-
+    @Override
     public int getReadingCount() {
         return readingCount;
     }
 
-    public ReadingCursor openCursor() {
-        return new ReadingCursor().openChunk(encoded, 0, encoded.length);
+    @Override
+    public byte[] getArray() {
+        return encoded;
     }
 
-    public List<Reading> toReadings() {
-        var readings = new ArrayList<Reading>(readingCount);
-        for (ReadingCursor cursor = openCursor(); cursor.advanceReading(); ) {
-            readings.add(cursor.toReading());
-        }
-        return readings;
+    @Override
+    public int getOffset() {
+        return 0;
+    }
+
+    @Override
+    public int getLength() {
+        return encoded.length;
     }
 
     @Override
@@ -223,19 +220,35 @@ public final class ReadingChunk {
 
         /** Returns the chunk, which needs at least one reading, and empties this builder. */
         public ReadingChunk build() {
+            writeHeader();
+            byte[] encoded = Arrays.copyOf(header.getArray(), header.getLength() + body.getLength());
+            System.arraycopy(body.getArray(), 0, encoded, header.getLength(), body.getLength());
+            var chunk = new ReadingChunk(encoded, intervalSeconds, firstIntervalStartMillis, readingCount);
+            clearReadings();
+            return chunk;
+        }
+
+        /** Like {@link #build}, but appends the encoding to {@code output}. */
+        public void buildInto(ByteWriter output) {
+            writeHeader();
+            output.writeBytes(header.getArray(), 0, header.getLength())
+                    .writeBytes(body.getArray(), 0, body.getLength());
+            clearReadings();
+        }
+
+        private void writeHeader() {
             Limits.checkRange("readingCount", readingCount, 1, MAX_READING_COUNT);
             header.clearBytes()
                     .writeByte(FORMAT_VERSION)
                     .writeVarint(intervalSeconds)
                     .writeVarint(firstIntervalStartMillis / 1000)
                     .writeVarint(readingCount);
-            byte[] encoded = Arrays.copyOf(header.getArray(), header.getLength() + body.getLength());
-            System.arraycopy(body.getArray(), 0, encoded, header.getLength(), body.getLength());
-            var chunk = new ReadingChunk(encoded, intervalSeconds, firstIntervalStartMillis, readingCount);
+        }
+
+        private void clearReadings() {
             body.clearBytes();
             readingCount = 0;
             setPrevious(0, 0, 0, 0);
-            return chunk;
         }
 
         private void setPrevious(int energyWattHours, int curtailedSeconds, long epoch, long index) {

@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Decodes a {@link ReadingChunk} in place, without allocation. Invalid bytes throw {@link MalformedMessageException}.
  * Reusable, and not thread-safe.
  */
-public final class ReadingCursor {
+public final class ReadingCursor implements ChunkView {
     private static final int SAFE_MAGNITUDE_BITS = 30;
 
     private final ByteReader reader = new ByteReader();
+    private int chunkOffset;
+    private int chunkLength;
     private int intervalSeconds;
     private long firstIntervalStartMillis;
     private int readingCount;
@@ -40,6 +42,8 @@ public final class ReadingCursor {
             throw new MalformedMessageException(
                     "intervalSeconds=" + intervalSeconds + " and readingCount=" + readingCount + " must be positive");
         }
+        chunkOffset = offset;
+        chunkLength = length;
         readingIndex = -1;
         energyWattHours = 0;
         curtailedSeconds = 0;
@@ -144,16 +148,34 @@ public final class ReadingCursor {
         return highestWattHours;
     }
 
+    @Override
     public int getIntervalSeconds() {
         return intervalSeconds;
     }
 
+    @Override
     public long getFirstIntervalStartMillis() {
         return firstIntervalStartMillis;
     }
 
+    @Override
     public int getReadingCount() {
         return readingCount;
+    }
+
+    @Override
+    public byte[] getArray() {
+        return reader.getArray();
+    }
+
+    @Override
+    public int getOffset() {
+        return chunkOffset;
+    }
+
+    @Override
+    public int getLength() {
+        return chunkLength;
     }
 
     public long getIntervalStartMillis() {
@@ -181,5 +203,10 @@ public final class ReadingCursor {
     public Reading toReading() {
         return new Reading(
                 getIntervalStartMillis(), energyWattHours, curtailedSeconds, new SequenceNumber(epoch, index));
+    }
+
+    /** Returns a copy of the whole chunk. */
+    public ReadingChunk toChunk() {
+        return ReadingChunk.parseChunk(getArray(), chunkOffset, chunkLength);
     }
 }

@@ -21,7 +21,11 @@ public record SequenceNumber(long epoch, long index) implements Comparable<Seque
 
     @Override
     public int compareTo(SequenceNumber other) {
-        return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(index, other.index);
+        return compareNumbers(epoch, index, other.epoch, other.index);
+    }
+
+    static int compareNumbers(long epoch, long index, long otherEpoch, long otherIndex) {
+        return epoch != otherEpoch ? Long.compare(epoch, otherEpoch) : Long.compare(index, otherIndex);
     }
 
     @Override

@@ -21,7 +21,8 @@ public record SyncRequest(
         int roundTripMillis,
         int bufferedReadingCount,
         int nodeListVersion,
-        @Nullable ReadingChunk readings) {
+        @Nullable ReadingChunk readings)
+        implements SyncRequestView {
 
     public SyncRequest {
         Limits.checkRange("roundTripMillis", roundTripMillis, 0, Limits.MAX_DELAY_MILLIS);

@@ -24,14 +24,14 @@ public final class OscoreCipher {
     private final CoapMessage innerMessage = new CoapMessage();
 
     /** Encrypts {@code output} from {@code plaintextOffset} to its end, and appends the tag. */
-    public void protectRequest(OscoreContext context, long partialIv, ByteWriter output, int plaintextOffset) {
+    public void protectRequest(ContextView context, long partialIv, ByteWriter output, int plaintextOffset) {
         prepareExchange(context, context.senderId(), partialIv, context.recipientId(), OscoreOption.NO_PARTIAL_IV);
         encryptPlaintext(context, output, plaintextOffset);
     }
 
     /** Like {@link #protectRequest}. {@code partialIv} may be {@link OscoreOption#NO_PARTIAL_IV}. */
     public void protectResponse(
-            OscoreContext context, long requestPartialIv, long partialIv, ByteWriter output, int plaintextOffset) {
+            ContextView context, long requestPartialIv, long partialIv, ByteWriter output, int plaintextOffset) {
         prepareExchange(context, context.recipientId(), requestPartialIv, context.senderId(), partialIv);
         encryptPlaintext(context, output, plaintextOffset);
     }
@@ -40,20 +40,20 @@ public final class OscoreCipher {
      * Returns the inner message, valid until the next call, or null if authentication fails. The received array stays
      * unchanged.
      */
-    public @Nullable CoapMessage verifyRequest(OscoreContext context, long partialIv, CoapMessage message) {
+    public @Nullable CoapMessage verifyRequest(ContextView context, long partialIv, CoapMessage message) {
         prepareExchange(context, context.recipientId(), partialIv, context.senderId(), OscoreOption.NO_PARTIAL_IV);
         return decryptPayload(context, message);
     }
 
     /** Like {@link #verifyRequest}. It fails for a response to any other request. */
     public @Nullable CoapMessage verifyResponse(
-            OscoreContext context, long requestPartialIv, long partialIv, CoapMessage message) {
+            ContextView context, long requestPartialIv, long partialIv, CoapMessage message) {
         prepareExchange(context, context.senderId(), requestPartialIv, context.recipientId(), partialIv);
         return decryptPayload(context, message);
     }
 
     private void prepareExchange(
-            OscoreContext context, long requesterId, long requestPartialIv, long responderId, long responsePartialIv) {
+            ContextView context, long requesterId, long requestPartialIv, long responderId, long responsePartialIv) {
         if (responsePartialIv == OscoreOption.NO_PARTIAL_IV) {
             ccm.setNonce(context.commonIvHigh() ^ requesterId, context.commonIvLow() ^ requestPartialIv);
         } else {
@@ -77,13 +77,13 @@ public final class OscoreCipher {
         ccm.setAssociatedData(associatedData.getArray(), associatedData.getLength());
     }
 
-    private void encryptPlaintext(OscoreContext context, ByteWriter output, int plaintextOffset) {
+    private void encryptPlaintext(ContextView context, ByteWriter output, int plaintextOffset) {
         ccm.setKey(context.senderKeyHigh(), context.senderKeyLow());
         ccm.encryptInPlace(output.getArray(), plaintextOffset, output.getLength() - plaintextOffset);
         output.setLength(output.getLength() + AesCcm.TAG_LENGTH);
     }
 
-    private @Nullable CoapMessage decryptPayload(OscoreContext context, CoapMessage message) {
+    private @Nullable CoapMessage decryptPayload(ContextView context, CoapMessage message) {
         int length = message.getPayloadLength() - AesCcm.TAG_LENGTH;
         if (length < 1) {
             return null;

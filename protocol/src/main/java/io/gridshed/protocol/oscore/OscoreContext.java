@@ -15,7 +15,8 @@ public record OscoreContext(
         long recipientKeyHigh,
         long recipientKeyLow,
         long commonIvHigh,
-        long commonIvLow) {
+        long commonIvLow)
+        implements ContextView {
 
     /** Omits the keys. */
     @Override

@@ -7,7 +7,6 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.NodeList;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
@@ -43,29 +42,11 @@ public final class PayloadReader {
     }
 
     public static DeviceStatus readDeviceStatus(ByteReader input) {
-        SequenceNumber applied = readSequenceNumber(input);
-        int flags = input.readByte();
-        return new DeviceStatus(
-                applied,
-                (flags & PayloadCodes.CURTAILING_FLAG) != 0,
-                (flags & PayloadCodes.OPTED_OUT_FLAG) != 0,
-                readInt(input, "optOutCounter"),
-                input.readSignedLong(),
-                readTime(input, "uptimeMillis"),
-                readPowerWatts(input, flags));
+        return new StatusDecoder().readStatus(input).toStatus();
     }
 
     public static SyncRequest readSyncRequest(ByteReader input) {
-        DeviceStatus status = readDeviceStatus(input);
-        int flags = input.readByte();
-        return new SyncRequest(
-                status,
-                (flags & PayloadCodes.PRIMARY_FLAG) != 0,
-                (flags & PayloadCodes.HEARTBEAT_FLAG) != 0,
-                readDelay(input, "roundTripMillis"),
-                readInt(input, "bufferedReadingCount"),
-                (int) input.readBigEndian(Integer.BYTES),
-                readSyncReadings(input));
+        return new SyncRequestDecoder().readRequest(input).toRequest();
     }
 
     public static int readProbeDelay(ByteReader input) {
@@ -112,11 +93,6 @@ public final class PayloadReader {
         }
     }
 
-    private static int readPowerWatts(ByteReader input, int statusFlags) {
-        int powerWatts = input.readSignedInt("powerWatts");
-        return (statusFlags & PayloadCodes.POWER_UNKNOWN_FLAG) == 0 ? powerWatts : DeviceStatus.UNKNOWN_POWER;
-    }
-
     private static SyncReply readCurrentReply(ByteReader input) {
         long regionTimeMillis = readTime(input, "regionTimeMillis");
         Command command = readCommand(input);
@@ -135,12 +111,6 @@ public final class PayloadReader {
     private static @Nullable StoredRange readStoredRange(ByteReader input) {
         int storedCount = input.getRemaining() == 0 ? 0 : readInt(input, "storedCount");
         return storedCount == 0 ? null : new StoredRange(readTime(input, "firstIntervalStartMillis"), storedCount);
-    }
-
-    private static @Nullable ReadingChunk readSyncReadings(ByteReader input) {
-        var _ = readDelay(input, "reserved");
-        int length = input.getRemaining() == 0 ? 0 : input.readInt("readings length", ReadingChunk.MAX_ENCODED_LENGTH);
-        return length == 0 ? null : ReadingChunk.parseChunk(input.getArray(), input.skipBytes(length), length);
     }
 
     private static String readNodeListText(ByteReader input) {
@@ -181,15 +151,15 @@ public final class PayloadReader {
         };
     }
 
-    private static int readInt(ByteReader input, String name) {
+    static int readInt(ByteReader input, String name) {
         return input.readInt(name, Integer.MAX_VALUE);
     }
 
-    private static int readDelay(ByteReader input, String name) {
+    static int readDelay(ByteReader input, String name) {
         return input.readInt(name, Limits.MAX_DELAY_MILLIS);
     }
 
-    private static long readTime(ByteReader input, String name) {
+    static long readTime(ByteReader input, String name) {
         return input.readLong(name, Limits.MAX_TIME_MILLIS);
     }
 }

@@ -1,12 +1,12 @@
 package io.gridshed.protocol.payload;
 
 import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.Command;
-import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.StoredRange;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
@@ -14,6 +14,7 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the payloads of the CoAP binding; {@link PayloadReader} is its inverse. */
 public final class PayloadWriter {
@@ -23,24 +24,28 @@ public final class PayloadWriter {
     private PayloadWriter() {}
 
     /** Writes the canonical encoding: two states are equal if and only if their encodings are. */
-    public static void writeDesiredState(ByteWriter output, DesiredState state) {
-        writeSequenceNumber(output, state.sequenceNumber());
+    public static void writeDesiredState(ByteWriter output, DesiredStateView state) {
+        output.writeVarint(state.getEpoch()).writeVarint(state.getIndex());
         output.writeString(state.eventId()).writeVarint(state.eventRevision());
-        writeAction(output, state.action());
-        output.writeVarint(state.comfortLimit().minimumTenths())
-                .writeVarint(state.comfortLimit().maximumTenths())
+        writeAction(output, state);
+        output.writeVarint(ComfortLimit.unpackMinimum(state.getPackedComfortLimit()))
+                .writeVarint(ComfortLimit.unpackMaximum(state.getPackedComfortLimit()))
                 .writeVarint(state.notBeforeMillis())
                 .writeVarint(state.expiresAtMillis());
     }
 
     public static void writeCommand(ByteWriter output, Command command) {
-        writeDesiredState(output, command.state());
-        output.writeVarint(command.deliverByMillis());
+        writeCommand(output, command.state(), command.deliverByMillis());
+    }
+
+    public static void writeCommand(ByteWriter output, DesiredStateView state, long deliverByMillis) {
+        writeDesiredState(output, state);
+        output.writeVarint(deliverByMillis);
     }
 
     /** Writes a status, which is also the whole payload of a confirmation. */
     public static void writeDeviceStatus(ByteWriter output, DeviceStatus status) {
-        writeSequenceNumber(output, status.appliedSequenceNumber());
+        output.writeVarint(status.getAppliedEpoch()).writeVarint(status.getAppliedIndex());
         output.writeByte((status.isCurtailing() ? PayloadCodes.CURTAILING_FLAG : 0)
                         | (status.isOptedOut() ? PayloadCodes.OPTED_OUT_FLAG : 0)
                         | (status.hasPower() ? 0 : PayloadCodes.POWER_UNKNOWN_FLAG))
@@ -67,18 +72,19 @@ public final class PayloadWriter {
     public static void writeSyncReply(ByteWriter output, SyncReply reply) {
         switch (reply) {
             case SyncReply.Current current -> {
-                output.writeByte(PayloadCodes.REPLY_CURRENT).writeVarint(current.regionTimeMillis());
-                writeCommand(output, current.command());
-                writeUploadCredit(output, current.uploadCredit());
-                NodeList nodeList = current.nodeList();
-                output.writeString(nodeList == null ? "" : nodeList.toString());
+                writeCurrentState(
+                        output,
+                        current.regionTimeMillis(),
+                        current.command().state(),
+                        current.command().deliverByMillis(),
+                        current.uploadCredit(),
+                        current.nodeList());
                 StoredRange stored = current.storedRange();
-                if (current.requestIntervalMillis() > 0 || stored != null) {
-                    output.writeVarint(current.requestIntervalMillis());
-                }
-                if (stored != null) {
-                    output.writeVarint(stored.readingCount()).writeVarint(stored.firstIntervalStartMillis());
-                }
+                writeCurrentExtensions(
+                        output,
+                        current.requestIntervalMillis(),
+                        stored == null ? 0 : stored.firstIntervalStartMillis(),
+                        stored == null ? 0 : stored.readingCount());
             }
             case SyncReply.KeepaliveAck _ -> output.writeByte(PayloadCodes.REPLY_KEEPALIVE_ACK);
             case SyncReply.Redirect redirect ->
@@ -89,16 +95,58 @@ public final class PayloadWriter {
         }
     }
 
+    /** Writes the fields of a {@link SyncReply.Current} that precede {@link #writeCurrentExtensions}. */
+    public static void writeCurrentState(
+            ByteWriter output,
+            long regionTimeMillis,
+            DesiredStateView state,
+            long deliverByMillis,
+            UploadCredit credit,
+            @Nullable NodeList nodeList) {
+        output.writeByte(PayloadCodes.REPLY_CURRENT).writeVarint(regionTimeMillis);
+        writeCommand(output, state, deliverByMillis);
+        writeUploadCredit(output, credit);
+        output.writeString(nodeList == null ? "" : nodeList.toString());
+    }
+
+    /** Writes the optional fields of a {@link SyncReply.Current}. A {@code storedCount} of 0 omits the stored range. */
+    public static void writeCurrentExtensions(
+            ByteWriter output, int requestIntervalMillis, long storedStartMillis, int storedCount) {
+        if (requestIntervalMillis > 0 || storedCount > 0) {
+            output.writeVarint(requestIntervalMillis);
+        }
+        if (storedCount > 0) {
+            output.writeVarint(storedCount).writeVarint(storedStartMillis);
+        }
+    }
+
     public static void writeUploadReply(ByteWriter output, UploadReply reply) {
+        writeUploadReply(
+                output,
+                reply.firstIntervalStartMillis(),
+                reply.storedCount(),
+                reply.uploadCredit(),
+                reply.rejection(),
+                reply.rejectedCount());
+    }
+
+    /** Writes an {@link UploadReply} from its fields. Without a rejection, {@code rejectedCount} is ignored. */
+    public static void writeUploadReply(
+            ByteWriter output,
+            long firstIntervalStartMillis,
+            int storedCount,
+            UploadCredit credit,
+            UploadRejection rejection,
+            int rejectedCount) {
         output.writeByte(
-                        reply.rejection() == UploadRejection.NONE
+                        rejection == UploadRejection.NONE
                                 ? PayloadCodes.REPLY_UPLOAD
                                 : PayloadCodes.REPLY_UPLOAD_REJECTED)
-                .writeVarint(reply.firstIntervalStartMillis())
-                .writeVarint(reply.storedCount());
-        writeUploadCredit(output, reply.uploadCredit());
-        if (reply.rejection() != UploadRejection.NONE) {
-            output.writeVarint(reply.rejection().ordinal()).writeVarint(reply.rejectedCount());
+                .writeVarint(firstIntervalStartMillis)
+                .writeVarint(storedCount);
+        writeUploadCredit(output, credit);
+        if (rejection != UploadRejection.NONE) {
+            output.writeVarint(rejection.ordinal()).writeVarint(rejectedCount);
         }
     }
 
@@ -106,14 +154,9 @@ public final class PayloadWriter {
         output.writeVarint(credit.readingCount()).writeVarint(credit.delayMillis());
     }
 
-    private static void writeSequenceNumber(ByteWriter output, SequenceNumber sequenceNumber) {
-        output.writeVarint(sequenceNumber.epoch()).writeVarint(sequenceNumber.index());
-    }
-
-    private static void writeAction(ByteWriter output, Action action) {
-        switch (action) {
-            case Action.Release release ->
-                output.writeByte(PayloadCodes.ACTION_RELEASE).writeVarint(release.releaseAtMillis());
+    private static void writeAction(ByteWriter output, DesiredStateView state) {
+        switch (state.getCurtailment()) {
+            case null -> output.writeByte(PayloadCodes.ACTION_RELEASE).writeVarint(state.getReleaseAtMillis());
             case Action.SetpointOffset offset ->
                 output.writeByte(PayloadCodes.ACTION_SETPOINT_OFFSET).writeVarint(offset.offsetTenthsCelsius());
             case Action.Cycling cycling ->

@@ -53,7 +53,7 @@ public final class BacklogEndpoint {
         }
         return inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)
                 ? new BacklogUpload(
-                        header.createHandle(idContext.serverNonce()),
+                        new RequestHandle().setRequest(header, idContext.serverNonce()),
                         ReadingChunk.parseChunk(inner.openPayload()),
                         context)
                 : Rejection.MALFORMED;
@@ -64,6 +64,6 @@ public final class BacklogEndpoint {
         long partialIv = secret.takeBacklogPartialIv();
         int plaintextOffset = NodeCodec.beginReply(output, upload.handle(), upload.context(), partialIv);
         PayloadWriter.writeUploadReply(output, reply);
-        codec.cipher.protectResponse(upload.context(), upload.handle().partialIv(), partialIv, output, plaintextOffset);
+        codec.cipher.protectResponse(upload.context(), upload.handle().partialIv, partialIv, output, plaintextOffset);
     }
 }

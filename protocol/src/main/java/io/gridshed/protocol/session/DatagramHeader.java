@@ -117,15 +117,4 @@ public final class DatagramHeader {
     int getLength() {
         return length;
     }
-
-    RequestHandle createHandle(int serverNonce) {
-        return new RequestHandle(
-                deviceIndex,
-                serverNonce,
-                message.getType() == Coap.TYPE_CONFIRMABLE,
-                message.getMessageId(),
-                message.getToken(),
-                message.getTokenLength(),
-                option.getPartialIv());
-    }
 }

@@ -4,6 +4,7 @@ import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.coap.CoapMessage;
 import io.gridshed.protocol.crypto.AesBlockCipher;
 import io.gridshed.protocol.oscore.ContextDeriver;
+import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreCipher;
 import io.gridshed.protocol.oscore.OscoreContext;
 import io.gridshed.protocol.oscore.OscoreId;
@@ -47,14 +48,14 @@ final class NodeCodec {
     }
 
     /** Starts a protected reply, up to its payload. Returns the offset of the plaintext. */
-    static int beginReply(ByteWriter output, RequestHandle handle, OscoreContext context, long partialIv) {
+    static int beginReply(ByteWriter output, RequestHandle handle, ContextView context, long partialIv) {
         Coap.writeHeader(
                 output.clearBytes(),
-                selectReplyType(handle.isConfirmable()),
+                selectReplyType(handle.isConfirmable),
                 Coap.CODE_CHANGED,
-                handle.isConfirmable() ? handle.messageId() : selectMessageId(context, partialIv),
-                handle.token(),
-                handle.tokenLength());
+                handle.isConfirmable ? handle.messageId : selectMessageId(context, partialIv),
+                handle.token,
+                handle.tokenLength);
         OscoreOption.writeOption(output, 0, partialIv, OscoreId.NONE, null);
         int plaintextOffset = output.getLength();
         output.writeByte(Coap.CODE_CHANGED).writeByte(Coap.PAYLOAD_MARKER);
@@ -72,7 +73,7 @@ final class NodeCodec {
      * CoAP stacks drop a message whose ID they have recently seen from the same address, so each session counts from its
      * own pseudorandom start. The Common IV need not be secret.
      */
-    static int selectMessageId(OscoreContext context, long partialIv) {
+    static int selectMessageId(ContextView context, long partialIv) {
         return (int) (context.commonIvLow() + partialIv);
     }
 

@@ -3,11 +3,10 @@ package io.gridshed.protocol.session;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.coap.CoapMessage;
 import io.gridshed.protocol.message.Command;
-import io.gridshed.protocol.message.Confirmation;
-import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadReply;
-import io.gridshed.protocol.oscore.OscoreContext;
+import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreOption;
 import io.gridshed.protocol.oscore.ReplayWindow;
 import io.gridshed.protocol.payload.PayloadReader;
@@ -16,6 +15,7 @@ import io.gridshed.protocol.session.FromDevice.Rejection;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +29,17 @@ public final class NodeEndpoint {
 
     private final SessionTable sessions;
     private final NodeCodec codec;
+    private final IntUnaryOperator slotAssigner;
 
+    /** Creates an endpoint that gives a device without a slot its index as one. */
     public NodeEndpoint(ProcessSecret secret, SessionTable sessions, DeviceKeySource keys) {
+        this(secret, sessions, keys, IntUnaryOperator.identity());
+    }
+
+    /** @param slotAssigner returns a new slot for the index of a device that has authenticated its first session */
+    public NodeEndpoint(
+            ProcessSecret secret, SessionTable sessions, DeviceKeySource keys, IntUnaryOperator slotAssigner) {
+        this.slotAssigner = slotAssigner;
         this.sessions = sessions;
         this.codec = new NodeCodec(secret, keys);
     }
@@ -83,13 +92,20 @@ public final class NodeEndpoint {
      * Verifies a request or response, and installs the session that a request opens. The table changes only for an
      * authentic datagram that is not a replay.
      *
-     * @param slot the slot of the device at {@link DatagramHeader#getDeviceIndex()}
+     * @param slot the slot of the device at {@link DatagramHeader#getDeviceIndex()}, or negative if it has none
      */
     public FromDevice verifyDatagram(DatagramHeader header, int slot) {
+        var message = new DeviceMessage();
+        Rejection rejection = verifyDatagram(header, slot, message);
+        return rejection == null ? message.toRecord() : rejection;
+    }
+
+    /** The same without allocation in an established session. It returns null once it has filled {@code target}. */
+    public @Nullable Rejection verifyDatagram(DatagramHeader header, int slot, DeviceMessage target) {
         try {
             return switch (header.getKind()) {
-                case REQUEST -> verifyRequest(header, slot);
-                case RESPONSE -> verifyResponse(header, slot);
+                case REQUEST -> verifyRequest(header, slot, target);
+                case RESPONSE -> verifyResponse(header, slot, target);
                 case HELLO, INVALID -> Rejection.MALFORMED;
             };
         } catch (MalformedMessageException e) {
@@ -97,13 +113,13 @@ public final class NodeEndpoint {
         }
     }
 
-    private FromDevice verifyRequest(DatagramHeader header, int slot) {
+    private @Nullable Rejection verifyRequest(DatagramHeader header, int slot, DeviceMessage target) {
         long partialIv = header.option.getPartialIv();
         byte[] kidContext = header.option.copyKidContext();
         IdContext idContext = kidContext == null ? null : IdContext.parseBytes(kidContext);
         int lastServerNonce = sessions.getServerNonce(slot);
         int serverNonce = idContext == null ? lastServerNonce : idContext.serverNonce();
-        OscoreContext context = null;
+        ContextView context = null;
         if (idContext != null && serverNonce > lastServerNonce) {
             context = codec.deriveContext(header.getDeviceIndex(), idContext, SessionFormat.SESSION_SALT);
         } else if (serverNonce == lastServerNonce && sessions.hasSession(slot)) {
@@ -117,34 +133,42 @@ public final class NodeEndpoint {
         if (inner == null) {
             return Rejection.NO_SESSION;
         }
+        int sessionSlot = slot < 0 ? slotAssigner.applyAsInt(header.getDeviceIndex()) : slot;
         if (serverNonce > lastServerNonce) {
-            sessions.installSession(slot, serverNonce, context);
+            sessions.installSession(sessionSlot, serverNonce, context);
         }
+        target.handle.setRequest(header, serverNonce);
+        return acceptRequest(inner, partialIv, sessionSlot, target);
+    }
+
+    private @Nullable Rejection acceptRequest(CoapMessage inner, long partialIv, int slot, DeviceMessage target) {
         long window = sessions.getRequestWindow(slot);
         if (!ReplayWindow.isFresh(window, partialIv)) {
             return Rejection.REPLAY;
         }
         sessions.setRequestWindow(slot, ReplayWindow.markReceived(window, partialIv));
+        target.isNewest = ReplayWindow.isHighest(window, partialIv);
         if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.SYNC_PATH)) {
-            return new FromDevice.Sync(
-                    header.createHandle(serverNonce),
-                    PayloadReader.readSyncRequest(inner.openPayload()),
-                    ReplayWindow.isHighest(window, partialIv));
+            target.kind = DeviceMessage.Kind.SYNC;
+            target.request.readRequest(inner.openPayload());
+            return null;
         }
         if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.READINGS_PATH)) {
-            return new FromDevice.Upload(
-                    header.createHandle(serverNonce),
-                    ReadingChunk.parseChunk(inner.openPayload()),
-                    ReplayWindow.isHighest(window, partialIv));
+            target.kind = DeviceMessage.Kind.UPLOAD;
+            target.chunk
+                    .openChunk(inner.getArray(), inner.getPayloadOffset(), inner.getPayloadLength())
+                    .validateRemaining();
+            return null;
         }
         if (inner.matchesRequest(Coap.CODE_POST, SessionFormat.PROBE_PATH)) {
-            return new FromDevice.Probe(
-                    header.createHandle(serverNonce), PayloadReader.readProbeDelay(inner.openPayload()));
+            target.kind = DeviceMessage.Kind.PROBE;
+            target.probeDelayMillis = PayloadReader.readProbeDelay(inner.openPayload());
+            return null;
         }
         return Rejection.MALFORMED;
     }
 
-    private FromDevice verifyResponse(DatagramHeader header, int slot) {
+    private @Nullable Rejection verifyResponse(DatagramHeader header, int slot, DeviceMessage target) {
         if (!sessions.hasSession(slot)) {
             return Rejection.UNAUTHENTIC;
         }
@@ -153,25 +177,33 @@ public final class NodeEndpoint {
         if (!ReplayWindow.isFresh(window, pushNumber)) {
             return Rejection.REPLAY;
         }
-        OscoreContext context = sessions.loadContext(slot, header.getDeviceIndex());
+        ContextView context = sessions.loadContext(slot, header.getDeviceIndex());
         CoapMessage inner =
                 codec.cipher.verifyResponse(context, pushNumber, header.option.getPartialIv(), header.message);
         if (inner == null) {
             return Rejection.UNAUTHENTIC;
         }
         sessions.setConfirmationWindow(slot, ReplayWindow.markReceived(window, pushNumber));
-        return inner.getCode() == Coap.CODE_CHANGED
-                ? new FromDevice.PushResponse(
-                        pushNumber, new Confirmation(PayloadReader.readDeviceStatus(inner.openPayload())))
-                : Rejection.MALFORMED;
+        if (inner.getCode() != Coap.CODE_CHANGED) {
+            return Rejection.MALFORMED;
+        }
+        target.kind = DeviceMessage.Kind.CONFIRMATION;
+        target.request.status().readStatus(inner.openPayload());
+        target.pushNumber = pushNumber;
+        return null;
     }
 
     /** Writes a push and returns its number, which increases within a session, or {@link #NO_SESSION}. */
     public int writePush(int deviceIndex, int slot, Command command, ByteWriter output) {
+        return writePush(deviceIndex, slot, command.state(), command.deliverByMillis(), output);
+    }
+
+    /** The same from a command's fields. */
+    public int writePush(int deviceIndex, int slot, DesiredStateView state, long deliverByMillis, ByteWriter output) {
         if (!sessions.hasSession(slot)) {
             return NO_SESSION;
         }
-        OscoreContext context = sessions.loadContext(slot, deviceIndex);
+        ContextView context = sessions.loadContext(slot, deviceIndex);
         int partialIv = sessions.takePartialIv(slot);
         Coap.writeHeader(
                 output.clearBytes(),
@@ -183,7 +215,7 @@ public final class NodeEndpoint {
         OscoreOption.writeOption(output, 0, partialIv, context.senderId(), null);
         int plaintextOffset = output.getLength();
         Coap.writePathAndMarker(output.writeByte(Coap.CODE_PUT), SessionFormat.DESIRED_PATH);
-        PayloadWriter.writeCommand(output, command);
+        PayloadWriter.writeCommand(output, state, deliverByMillis);
         codec.cipher.protectRequest(context, partialIv, output, plaintextOffset);
         return partialIv;
     }
@@ -198,16 +230,26 @@ public final class NodeEndpoint {
         return writeReply(handle, slot, reply, PayloadWriter::writeUploadReply, output);
     }
 
+    /** Writes a reply that {@link PayloadWriter} has encoded, or returns false if the request's session has ended. */
+    public boolean writeEncodedReply(RequestHandle handle, int slot, ByteWriter payload, ByteWriter output) {
+        return writeReply(
+                handle,
+                slot,
+                payload,
+                (target, source) -> target.writeBytes(source.getArray(), 0, source.getLength()),
+                output);
+    }
+
     private <T> boolean writeReply(
             RequestHandle handle, int slot, T reply, BiConsumer<ByteWriter, T> payloadWriter, ByteWriter output) {
-        if (!sessions.hasSession(slot) || sessions.getServerNonce(slot) != handle.serverNonce()) {
+        if (!sessions.hasSession(slot) || sessions.getServerNonce(slot) != handle.serverNonce) {
             return false;
         }
-        OscoreContext context = sessions.loadContext(slot, handle.deviceIndex());
+        ContextView context = sessions.loadContext(slot, handle.deviceIndex);
         int partialIv = sessions.takePartialIv(slot);
         int plaintextOffset = NodeCodec.beginReply(output, handle, context, partialIv);
         payloadWriter.accept(output, reply);
-        codec.cipher.protectResponse(context, handle.partialIv(), partialIv, output, plaintextOffset);
+        codec.cipher.protectResponse(context, handle.partialIv, partialIv, output, plaintextOffset);
         return true;
     }
 }

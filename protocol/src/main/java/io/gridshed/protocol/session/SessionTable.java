@@ -1,6 +1,6 @@
 package io.gridshed.protocol.session;
 
-import io.gridshed.protocol.oscore.OscoreContext;
+import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreId;
 import io.gridshed.protocol.oscore.ReplayWindow;
 import java.util.Arrays;
@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's sessions, at 72 bytes each in pages that are allocated on first use. The owner addresses them by slot: a
- * dense number that stays bound to one device index for the life of the process. Not thread-safe.
+ * dense number that stays bound to one device index for the life of the process. A negative slot has no
+ * session and server nonce 0. Not thread-safe.
  */
 public final class SessionTable {
     private static final int SENDER_KEY_HIGH = 0;
@@ -33,6 +34,7 @@ public final class SessionTable {
     private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
     private static final long[] EMPTY_PAGE = new long[WORD_COUNT << PAGE_SHIFT];
 
+    private final LoadedContext loadedContext = new LoadedContext();
     private long[] @Nullable [] pages = new long[0][];
     private int sessionCount;
 
@@ -58,7 +60,7 @@ public final class SessionTable {
         return (int) getWord(slot, SENDER_ID_AND_SERVER_NONCE) & COUNTER_MASK;
     }
 
-    void installSession(int slot, int serverNonce, OscoreContext context) {
+    void installSession(int slot, int serverNonce, ContextView context) {
         closeSession(slot);
         int pageIndex = slot >>> PAGE_SHIFT;
         if (pageIndex >= pages.length) {
@@ -79,18 +81,11 @@ public final class SessionTable {
         sessionCount++;
     }
 
-    OscoreContext loadContext(int slot, int deviceIndex) {
-        long[] page = getPage(slot);
-        int offset = getOffset(slot);
-        return new OscoreContext(
-                SessionFormat.packNodeSenderId(page[offset + SENDER_ID_AND_SERVER_NONCE] >>> COUNTER_BITS),
-                page[offset + SENDER_KEY_HIGH],
-                page[offset + SENDER_KEY_LOW],
-                SessionFormat.packDeviceSenderId(deviceIndex),
-                page[offset + RECIPIENT_KEY_HIGH],
-                page[offset + RECIPIENT_KEY_LOW],
-                page[offset + COMMON_IV_HIGH],
-                page[offset + COMMON_IV_LOW_AND_PARTIAL_IV] >>> COUNTER_BITS);
+    /** The result is valid until the next call. */
+    ContextView loadContext(int slot, int deviceIndex) {
+        System.arraycopy(getPage(slot), getOffset(slot), loadedContext.words, 0, loadedContext.words.length);
+        loadedContext.deviceIndex = deviceIndex;
+        return loadedContext;
     }
 
     /** Returns an unused Partial IV. Taking the last one closes the session, so load the context first. */
@@ -139,5 +134,50 @@ public final class SessionTable {
 
     private static int getOffset(int slot) {
         return (slot & PAGE_MASK) * WORD_COUNT;
+    }
+
+    private static final class LoadedContext implements ContextView {
+        private final long[] words = new long[SENDER_ID_AND_SERVER_NONCE + 1];
+        private int deviceIndex;
+
+        @Override
+        public long senderId() {
+            return SessionFormat.packNodeSenderId(words[SENDER_ID_AND_SERVER_NONCE] >>> COUNTER_BITS);
+        }
+
+        @Override
+        public long senderKeyHigh() {
+            return words[SENDER_KEY_HIGH];
+        }
+
+        @Override
+        public long senderKeyLow() {
+            return words[SENDER_KEY_LOW];
+        }
+
+        @Override
+        public long recipientId() {
+            return SessionFormat.packDeviceSenderId(deviceIndex);
+        }
+
+        @Override
+        public long recipientKeyHigh() {
+            return words[RECIPIENT_KEY_HIGH];
+        }
+
+        @Override
+        public long recipientKeyLow() {
+            return words[RECIPIENT_KEY_LOW];
+        }
+
+        @Override
+        public long commonIvHigh() {
+            return words[COMMON_IV_HIGH];
+        }
+
+        @Override
+        public long commonIvLow() {
+            return words[COMMON_IV_LOW_AND_PARTIAL_IV] >>> COUNTER_BITS;
+        }
     }
 }

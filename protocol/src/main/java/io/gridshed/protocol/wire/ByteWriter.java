@@ -61,10 +61,18 @@ public final class ByteWriter {
         return writeVarint(encodeZigzag(value));
     }
 
-    /** Writes a varint length and the UTF-8 bytes. */
+    /** Writes a varint length and the UTF-8 bytes. For ASCII it allocates nothing. */
     public ByteWriter writeString(String value) {
-        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-        return writeVarint(bytes.length).writeBytes(bytes);
+        int startLength = length;
+        writeVarint(value.length());
+        for (int index = 0; index < value.length(); index++) {
+            if (value.charAt(index) >= 0x80) {
+                byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+                return setLength(startLength).writeVarint(bytes.length).writeBytes(bytes);
+            }
+            writeByte(value.charAt(index));
+        }
+        return this;
     }
 
     public ByteWriter writeBytes(byte[] source) {
@@ -75,6 +83,11 @@ public final class ByteWriter {
         System.arraycopy(source, offset, array, length, byteCount);
         length += byteCount;
         return this;
+    }
+
+    /** Returns a reader of the present bytes, which it does not copy. */
+    public ByteReader openReader() {
+        return new ByteReader().openRange(array, 0, length);
     }
 
     public byte[] toByteArray() {

@@ -10,8 +10,8 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreCipher;
-import io.gridshed.protocol.oscore.OscoreContext;
 import io.gridshed.protocol.oscore.OscoreOption;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
@@ -117,7 +117,7 @@ final class FuzzSession {
 
     /** Sends {@code plaintext} as a push, or as the response to a sync or an upload. */
     FromNode receivePlaintextAtDevice(int selector, byte[] plaintext) {
-        OscoreContext context = sessions.loadContext(DEVICE_INDEX, DEVICE_INDEX);
+        ContextView context = sessions.loadContext(DEVICE_INDEX, DEVICE_INDEX);
         int kind = Math.floorMod(selector, KIND_COUNT);
         if (kind == 0) {
             int partialIv = node.writePush(DEVICE_INDEX, DEVICE_INDEX, COMMAND, output);
@@ -127,8 +127,7 @@ final class FuzzSession {
             int partialIv = sessions.takePartialIv(DEVICE_INDEX);
             int plaintextOffset = NodeCodec.beginReply(output, handle, context, partialIv);
             output.setLength(plaintextOffset);
-            cipher.protectResponse(
-                    context, handle.partialIv(), partialIv, output.writeBytes(plaintext), plaintextOffset);
+            cipher.protectResponse(context, handle.partialIv, partialIv, output.writeBytes(plaintext), plaintextOffset);
         }
         return receiveAtDevice(output.toByteArray());
     }

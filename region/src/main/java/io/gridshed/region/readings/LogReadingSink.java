@@ -3,7 +3,7 @@ package io.gridshed.region.readings;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.time.TimeSource;
-import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import io.micrometer.core.instrument.Counter;
@@ -54,7 +54,7 @@ public final class LogReadingSink implements ReadingSink {
     }
 
     @Override
-    public UploadRejection findRejection(ReadingChunk chunk) {
+    public UploadRejection findRejection(ChunkView chunk) {
         UploadRejection rejection = validator.findRejection(
                 chunk.getIntervalSeconds(), chunk.getFirstIntervalStartMillis(), chunk.getEndMillis());
         if (rejection != UploadRejection.NONE) {

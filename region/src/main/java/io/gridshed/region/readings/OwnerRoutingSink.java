@@ -7,6 +7,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
+import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
@@ -50,7 +51,7 @@ public final class OwnerRoutingSink implements ReadingSink {
     }
 
     @Override
-    public UploadRejection findRejection(ReadingChunk chunk) {
+    public UploadRejection findRejection(ChunkView chunk) {
         return localSink.findRejection(chunk);
     }
 
@@ -60,7 +61,7 @@ public final class OwnerRoutingSink implements ReadingSink {
     }
 
     @Override
-    public boolean hasCapacityFor(int deviceIndex, ReadingChunk chunk) {
+    public boolean hasCapacityFor(int deviceIndex, ChunkView chunk) {
         return outboxSizeBytes.getAsLong() < outboxCapacityBytes
                 || !precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis());
     }

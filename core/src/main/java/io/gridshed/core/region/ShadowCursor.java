@@ -1,0 +1,134 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.protocol.message.DesiredStateView;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's desired state, derived from its shared {@link Shadow}. Reusable, and not thread-safe.
+ *
+ * <p>As in {@link ShadowView}, the derivation is part of the log's meaning.
+ */
+public final class ShadowCursor implements DesiredStateView {
+    private final Supplier<RegionData> data;
+
+    /** By device type: the action of {@link #actionSettings}. */
+    private final Action.@Nullable Curtailment[] actions = new Action.Curtailment[DeviceType.ALL.size()];
+
+    private ActionSettings actionSettings = ActionSettings.getDefaultInstance();
+    private Shadow shadow = Shadow.getDefaultInstance();
+    private int deviceIndex;
+    private int deviceType;
+    private int packedComfortLimit;
+
+    ShadowCursor(Supplier<RegionData> data) {
+        this.data = data;
+    }
+
+    /** Reads the device's present state, which the getters return until the next call. */
+    public ShadowCursor readState(int deviceIndex) {
+        RegionData currentData = data.get();
+        return readState(
+                currentData, (source, index) -> source.shadows.getShadow(index), currentData.devices, deviceIndex);
+    }
+
+    /**
+     * The writer releases a device before it changes the type or comfort limit. Columns read between two reads of the
+     * same shadow therefore belong to that shadow.
+     */
+    @SuppressWarnings("ReferenceEquality") // A shadow that was replaced never returns, so identity detects any change.
+    <T> ShadowCursor readState(T source, ShadowLookup<T> lookup, DeviceTable devices, int deviceIndex) {
+        this.deviceIndex = deviceIndex;
+        do {
+            shadow = lookup.getShadow(source, deviceIndex);
+            deviceType = devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
+            packedComfortLimit = devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
+        } while (lookup.getShadow(source, deviceIndex) != shadow);
+        return this;
+    }
+
+    /** Takes its source as an argument, because a capturing lambda would be allocated at each call. */
+    @FunctionalInterface
+    interface ShadowLookup<T> {
+        Shadow getShadow(T source, int deviceIndex);
+    }
+
+    @Override
+    public long getEpoch() {
+        return shadow.getEpoch();
+    }
+
+    @Override
+    public long getIndex() {
+        return shadow.getIndex();
+    }
+
+    @Override
+    public String eventId() {
+        return shadow.getEventId();
+    }
+
+    @Override
+    public int eventRevision() {
+        return shadow.getEventRevision();
+    }
+
+    @Override
+    public long notBeforeMillis() {
+        return shadow.getNotBeforeMillis();
+    }
+
+    @Override
+    public boolean isCurtailment() {
+        return shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT;
+    }
+
+    @Override
+    public long getReleaseAtMillis() {
+        return isRamp() ? ShadowView.getRestoreMillis(shadow, deviceIndex) : 0;
+    }
+
+    @Override
+    public int getPackedComfortLimit() {
+        return isCurtailment() || isRamp() ? packedComfortLimit : ComfortLimit.APPLIANCE_DEFAULT.toPackedInt();
+    }
+
+    @Override
+    public Action.@Nullable Curtailment getCurtailment() {
+        if (!isCurtailment()) {
+            return null;
+        }
+        if (!shadow.getActions().equals(actionSettings)) {
+            Arrays.fill(actions, null);
+        }
+        actionSettings = shadow.getActions();
+        if (actions[deviceType] == null) {
+            actions[deviceType] = ShadowView.createAction(actionSettings, DeviceType.ALL.get(deviceType));
+        }
+        return actions[deviceType];
+    }
+
+    @Override
+    public long expiresAtMillis() {
+        if (!isCurtailment()) {
+            return 0;
+        }
+        long leaseEndMillis =
+                DeviceOffsets.getLeaseEndMillis(shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis());
+        return Math.min(
+                leaseEndMillis, Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), shadow.getLimitEndMillis()));
+    }
+
+    private boolean isRamp() {
+        return shadow.getKind() == ShadowKind.SHADOW_KIND_RAMP;
+    }
+}

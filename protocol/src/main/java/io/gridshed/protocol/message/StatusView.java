@@ -1,0 +1,26 @@
+package io.gridshed.protocol.message;
+
+/** What a node reads of a {@link DeviceStatus}, from the record or from a reusable decoder. */
+public interface StatusView {
+    long getAppliedEpoch();
+
+    long getAppliedIndex();
+
+    boolean isCurtailing();
+
+    boolean isOptedOut();
+
+    int optOutCounter();
+
+    int powerWatts();
+
+    default boolean hasPower() {
+        return powerWatts() != DeviceStatus.UNKNOWN_POWER;
+    }
+
+    /** Returns whether {@code state} is newer than the one that the device has applied. */
+    default boolean isBehind(DesiredStateView state) {
+        return SequenceNumber.compareNumbers(state.getEpoch(), state.getIndex(), getAppliedEpoch(), getAppliedIndex())
+                > 0;
+    }
+}
