@@ -3,6 +3,7 @@ package io.gridshed.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +60,28 @@ class PoorLinkTest extends AgentTestBase {
                 .isEmpty();
         assertThat(Arrays.stream(backlogMillis).filter(millis -> millis > 120_000))
                 .isEmpty();
+    }
+
+    /** Such a device has only its keepalives, so a few need more than a minute. */
+    @Test
+    void reachesANodeWithItsNextKeepalivesAfterAnUnnoticedOutage() {
+        var contactMillis = new long[DEVICE_COUNT];
+        for (int seed = 0; seed < DEVICE_COUNT; seed++) {
+            createWorld(seed, AgentSettings.DEFAULTS);
+            connectHome();
+            network.usePoorLink();
+            network.runFor(100_000 + network.random.nextInt(200_000));
+            home.isOnline = false;
+            network.runFor(30_000);
+            home.isOnline = true;
+            region.lastStatus = null;
+
+            contactMillis[seed] = network.runUntil(() -> region.lastStatus != null, TIMEOUT_MILLIS);
+        }
+
+        System.out.println("unnoticed (p50, p95, p99, maximum): contact_ms=" + formatPercentiles(contactMillis));
+        assertThat(Arrays.stream(contactMillis).filter(millis -> millis > 60_000))
+                .hasSizeLessThan(DEVICE_COUNT / 100);
     }
 
     private static String formatPercentiles(long[] values) {

@@ -12,6 +12,7 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     static final int INTERVAL_SECONDS = 300;
 
     boolean hasMeter = true;
+    boolean hasProbeSocket;
+    int uploadedEnergyOffsetWattHours;
 
     final int deviceIndex;
     final DeviceCredentials credentials;
@@ -101,6 +104,23 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
         output.sendDatagram(node, kind, datagram);
+    }
+
+    @Override
+    public boolean hasProbeSocket() {
+        return hasProbeSocket;
+    }
+
+    @Override
+    public ReadingChunk peekReadings(int maxReadingCount) {
+        List<Reading> readings = super.peekReadings(maxReadingCount).toReadings().stream()
+                .map(reading -> new Reading(
+                        reading.intervalStartMillis(),
+                        reading.energyWattHours() + uploadedEnergyOffsetWattHours,
+                        reading.curtailedSeconds(),
+                        reading.appliedSequenceNumber()))
+                .toList();
+        return ReadingChunk.encodeAll(INTERVAL_SECONDS, readings).getFirst();
     }
 
     @Override

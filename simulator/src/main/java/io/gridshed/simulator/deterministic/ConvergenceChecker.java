@@ -11,6 +11,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,9 @@ record ConvergenceChecker(
         SimulationContext context, SimulatedCluster cluster, SimulatedOperator operator, List<SimulatedHome> homes) {
     /** A running event has had a round within this time. */
     private static final long MAX_ROUND_AGE_MILLIS = 30_000;
+
+    /** From an interval's start: its length, the next keepalive, and the four until one is answered. */
+    private static final int MAX_UNACKNOWLEDGED_AGE_SECONDS = SimulationParameters.READING_INTERVAL_SECONDS + 5 * 25;
 
     /** Returns one reason why the system has not converged, if there is any. */
     Optional<String> findUnfinishedWork() {
@@ -116,7 +120,7 @@ record ConvergenceChecker(
                 .toList();
         return describeUnless(owners.size() == 1, "has owner_count=" + owners.size())
                 .or(() -> describeUnless(home.isConnected(), "is not connected"))
-                .or(() -> describeUnless(home.getBufferedReadingCount() <= 1, "has unacknowledged readings"))
+                .or(() -> describeUnless(hasUploadedReadings(home), "has unacknowledged readings"))
                 .or(() -> findShadowDifference(home, owners.getFirst()))
                 .map(reason -> "device_id=" + home.deviceId + " " + reason);
     }
@@ -139,6 +143,13 @@ record ConvergenceChecker(
     static boolean isOwner(DeviceRegistry registry, String deviceId) {
         int deviceIndex = registry.findDeviceIndex(deviceId);
         return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex);
+    }
+
+    /** Every interval that began during the faults is acknowledged, and the later ones wait for one reply at most. */
+    private boolean hasUploadedReadings(SimulatedHome home) {
+        long faultEndMicros = EventQueue.START_MICROS + context.parameters().faultMicros();
+        long oldestAllowedMicros = context.getNowMicros() - MAX_UNACKNOWLEDGED_AGE_SECONDS * EventQueue.SECOND;
+        return !home.hasReadingBefore(Math.max(faultEndMicros, oldestAllowedMicros) / 1000);
     }
 
     private static Optional<String> describeUnless(boolean isConverged, String reason) {

@@ -1,0 +1,101 @@
+package io.gridshed.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.gateway.SimulatedCell.Request;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.session.FromNode;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Which requests change the address to which a node pushes. */
+class DeviceAddressTest {
+    private static final int OTHER_PORT = 40_000;
+
+    private final SimulatedCell cell = SimulatedCell.connectDevices(1, Map.of("push_mode", "primary_only"));
+    private final TestDevice device = cell.devices.getFirst();
+
+    @Test
+    void takesAddressOfNewestUpload() {
+        Request upload = interceptUpload();
+        cell.devicePorts.put(0, OTHER_PORT);
+
+        deliverRequest(upload, OTHER_PORT);
+
+        assertPushArrives();
+    }
+
+    @Test
+    void ignoresAddressOfReplayedUpload() {
+        Request upload = interceptUpload();
+        deliverRequest(upload, cell.getDeviceAddress(0).getPort());
+
+        deliverRequest(upload, OTHER_PORT);
+
+        assertPushArrives();
+    }
+
+    @Test
+    void ignoresAddressOfOvertakenRequests() {
+        Request upload = interceptUpload();
+        Request sync = interceptRequest(MessageKind.SYNC);
+        cell.unreachableDeviceCount = 0;
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(2000);
+
+        deliverRequest(upload, OTHER_PORT);
+        deliverRequest(sync, OTHER_PORT);
+
+        assertPushArrives();
+    }
+
+    @Test
+    void answersProbeAfterItsDelayAndIgnoresItsAddress() {
+        device.hasProbeSocket = true;
+        deliverRequest(interceptRequest(MessageKind.PROBE), OTHER_PORT);
+        long dueMillis = cell.clock.getElapsedMillis() + 115_000;
+
+        assertPushArrives();
+
+        cell.runFor(dueMillis - cell.clock.getElapsedMillis() - 10);
+        assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isZero();
+        cell.runFor(1000);
+        assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isOne();
+    }
+
+    private Request interceptUpload() {
+        device.bufferReadings(2, cell.clock.getEpochMillis());
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        return interceptRequest(MessageKind.UPLOAD);
+    }
+
+    /** Drops the device's requests from now on, and returns the next one of {@code kind}. */
+    private Request interceptRequest(MessageKind kind) {
+        cell.unreachableDeviceCount = 1;
+        cell.requests.clear();
+        for (int elapsedMillis = 0; cell.requests.isEmpty() && elapsedMillis < 60_000; elapsedMillis += 5) {
+            cell.runFor(5);
+            cell.requests.removeIf(request -> request.kind() != kind);
+        }
+        return cell.requests.getFirst();
+    }
+
+    private void deliverRequest(Request request, int sourcePort) {
+        var source = PeerAddress.fromSocketAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), sourcePort));
+        cell.nodes
+                .get(SimulatedCell.NODE_LIST.getNodes().indexOf(request.node()))
+                .deviceInput
+                .receiveDatagram(request.datagram(), request.datagram().length, source);
+    }
+
+    private void assertPushArrives() {
+        cell.runFor(50);
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(1000);
+        assertThat(cell.transmissions).anyMatch(sent -> sent.message() instanceof FromNode.Push);
+    }
+}
