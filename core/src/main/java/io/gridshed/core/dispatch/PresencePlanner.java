@@ -2,6 +2,9 @@ package io.gridshed.core.dispatch;
 
 import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
 
+import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.proto.CellPower;
+import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.PresenceEntry;
@@ -11,6 +14,7 @@ import io.gridshed.core.selection.PresenceSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -60,8 +64,10 @@ public final class PresencePlanner {
 
     /** Returns the entries that make the committed presence equal to the source's, or none if that is not yet due. */
     public List<PresenceEntry> planPresenceChanges(long nowMillis) {
-        Presence observed = source.findPresence(nowMillis).orElse(null);
         Presence committed = state.getCandidateTable().presence();
+        Presence observed = source.findPresence(nowMillis)
+                .map(found -> keepUnreportedPower(found, committed.power()))
+                .orElse(null);
         if (observed == null || observed.equals(committed)) {
             return List.of();
         }
@@ -115,6 +121,17 @@ public final class PresencePlanner {
 
     private int getBlockCount() {
         return Math.ceilDiv(state.getRegistry().getDeviceCount(), BLOCK_SIZE);
+    }
+
+    /** The power of a cell from which no device has reported, as after a restart, is unknown and not 0. */
+    private static Presence keepUnreportedPower(Presence observed, PowerProfile committed) {
+        var sumsByCell = new TreeMap<Integer, CellPower>();
+        Iterables.concat(committed.getCellsList(), observed.power().getCellsList())
+                .forEach(sums -> sumsByCell.put(sums.getCell(), sums));
+        return new Presence(
+                observed.reportingDevices(),
+                observed.disqualifiedDevices(),
+                PowerProfile.newBuilder().addAllCells(sumsByCell.values()).build());
     }
 
     /** Returns at least one entry. */

@@ -30,8 +30,8 @@ final class SurveyCache {
     /** The region's survey is repeated this long before it would expire. */
     private static final long REFRESH_LEAD_MILLIS = 5000;
 
-    /** A survey is discarded once this share of the region's devices has begun or ceased to report. */
-    private static final double MAXIMUM_PRESENCE_CHANGE = 0.1;
+    /** A survey is discarded once the region's presence or controllable power has changed by this share. */
+    private static final double MAXIMUM_CHANGE = 0.1;
 
     /** A waiver discards the entry, since it can end the rest of many devices at once. */
     private record Entry(EventScope scope, long waivedCount, CandidateTable table, CandidateSurvey survey) {}
@@ -95,8 +95,12 @@ final class SurveyCache {
         return table.cellBlocks().equals(entry.table().cellBlocks())
                 && table.sets().equals(entry.table().sets())
                 && getPresenceChange(entry) <= NEGLIGIBLE_PRESENCE_CHANGE
-                && !new PowerRatios(table.presence().power())
-                        .differsFrom(new PowerRatios(entry.table().presence().power()), NEGLIGIBLE_POWER_CHANGE);
+                && !hasPowerChanged(entry, NEGLIGIBLE_POWER_CHANGE);
+    }
+
+    private boolean hasPowerChanged(Entry entry, double fraction) {
+        return new PowerRatios(state.getCandidateTable().presence().power())
+                .differsFrom(new PowerRatios(entry.table().presence().power()), fraction);
     }
 
     private static long getLifetimeMillis(Entry entry, boolean isExtended) {
@@ -118,7 +122,8 @@ final class SurveyCache {
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
                 && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
                 && entry.waivedCount() == overlaps.getWaivedCount()
-                && getPresenceChange(entry) <= MAXIMUM_PRESENCE_CHANGE;
+                && getPresenceChange(entry) <= MAXIMUM_CHANGE
+                && !hasPowerChanged(entry, MAXIMUM_CHANGE);
     }
 
     private static boolean isWholeRegion(EventSpec spec) {

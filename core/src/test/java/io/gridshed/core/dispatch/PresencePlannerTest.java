@@ -57,6 +57,33 @@ class PresencePlannerTest {
     }
 
     @Test
+    void keepsTheCommittedPowerUntilADeviceReportsAgain() {
+        observePresence(RoaringBitmap.bitmapOfRange(0, 100), 500);
+        assertThat(commitChanges()).hasSize(1);
+        observed = Optional.of(new Presence(
+                RoaringBitmap.bitmapOfRange(0, 100), new RoaringBitmap(), PowerProfile.getDefaultInstance()));
+        region.nowMillis += 10_000;
+
+        assertThat(commitChanges()).isEmpty();
+    }
+
+    @Test
+    void quotesALargeChangeOfPowerWithoutWaitingForTheNextSurvey() {
+        region.enrollDevices(5000, 1);
+        region.advanceRound(5000);
+        double capacityWatts =
+                region.quoteCapacity(region.createSpec("E1", 1, 10)).getCapacityWatts();
+        PowerProfile.Builder power = region.state.getCandidateTable().presence().power().toBuilder();
+        power.getCellsBuilder(0).setControllableWatts(power.getCells(0).getControllableWatts() / 2);
+        region.applyPresence(PresenceEntry.newBuilder().setPower(power).build());
+
+        assertThat(region.planner
+                        .quoteCapacity(region.createSpec("E1", 1, 10).build(), region.nowMillis)
+                        .getCapacityWatts())
+                .isEqualTo(capacityWatts / 2);
+    }
+
+    @Test
     void reindexesOnlyTheBlocksThatHaveChanged() {
         region.enrollDevices(70_000, 1);
         PresenceEntry entry = planner.planReindexing(region.nowMillis).orElseThrow();
