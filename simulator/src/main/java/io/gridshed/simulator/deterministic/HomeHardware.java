@@ -138,6 +138,7 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
 
     @Override
     public final void onTokenApplied(long nowMillis, ReleaseToken token) {
+        context.observer().countCaseIf(isCurtailed(), Coverage.CURTAILMENT_RELEASED_BY_TOKEN);
         appliedState = token.toState();
         isAppliedFromToken = true;
         recordToken(DeviceLogKind.APPLIED, token);
