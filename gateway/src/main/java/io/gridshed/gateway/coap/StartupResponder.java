@@ -26,9 +26,6 @@ final class StartupResponder implements Worker {
     /** A node that has not caught up by then answers from the state that it has. */
     private static final int MAX_RECORDING_MILLIS = 20_000;
 
-    /** How long a curtailed device's request waits after the catch-up for a cancel that the center is still retrying. */
-    private static final int CANCEL_WAIT_MILLIS = 2_000;
-
     /** Counts from the catch-up. By then a router may have dropped the mapping. */
     private static final int EXPIRY_MILLIS = 20_000;
 
@@ -149,13 +146,13 @@ final class StartupResponder implements Worker {
         private void sendRoutineAnswers(long nowMillis) {
             long limit = Math.min((nowMillis - routineMillis) * ROUTINE_ANSWERS_PER_MILLISECOND, RELEASES_PER_PASS);
             routineMillis = nowMillis;
-            boolean isCurtailedDue = !curtailed.isEmpty() && nowMillis - startMillis >= CANCEL_WAIT_MILLIS;
-            LongArrayList requests = isCurtailedDue ? curtailed : routine;
+            boolean hasCurtailed = !curtailed.isEmpty();
+            LongArrayList requests = hasCurtailed ? curtailed : routine;
             for (int count = 0; count < limit && !requests.isEmpty(); count++) {
                 long request = requests.popLong();
                 if (answeredDevices.add(getDeviceIndex(request))) {
                     answerRequest(request);
-                } else if (isCurtailedDue) {
+                } else if (hasCurtailed) {
                     reserved.push(request);
                 }
             }

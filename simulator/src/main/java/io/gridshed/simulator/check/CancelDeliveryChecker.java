@@ -67,7 +67,9 @@ final class CancelDeliveryChecker extends PromiseChecker {
     }
 
     private void checkTimeliness(int device, DeviceLogRow row, LoggedCommand command, long toleranceMicros) {
-        EventFacts event = facts.findEvent(command.eventId());
+        // A token names no event. It releases the curtailment that the device applied last.
+        EventFacts event =
+                command.isToken() ? facts.deviceStates.curtailmentEvent[device] : facts.findEvent(command.eventId());
         if (event == null || row.timeMicros() <= event.cancelSentMicros) {
             return;
         }

@@ -37,6 +37,14 @@ class ReleaseTokenPromisesTest {
                 .assertViolates("other content", Promise.P2);
     }
 
+    @Test
+    void countsTokenAsDeliveryOfCancelInShortRun() {
+        HistoryBuilder.createCurtailedHistory(40)
+                .cancelEvent(20, HistoryBuilder.ALL_REGIONS)
+                .deliverCommand(25, "n1", LoggedCommand.fromToken(new ReleaseToken(SEQUENCE_NUMBER, 0), buffer))
+                .assertKeeps(Promise.P4);
+    }
+
     private LoggedCommand createCommand(Action action, int eventRevision) {
         return LoggedCommand.fromState(
                 new DesiredState(SEQUENCE_NUMBER, "E1", eventRevision, action, ComfortLimit.APPLIANCE_DEFAULT, 0, 0),

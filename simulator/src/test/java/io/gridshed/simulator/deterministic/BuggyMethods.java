@@ -4,6 +4,9 @@ import io.gridshed.agent.platform.DurableState;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -32,6 +35,12 @@ public final class BuggyMethods {
 
     public static DurableState dropSequenceNumber(DurableState state) {
         return new DurableState(SequenceNumber.ZERO, state.hasEnded(), state.isOptedOut(), state.optOutCounter());
+    }
+
+    public static ReleaseToken createTokenForAnyState(DesiredState state) {
+        return new ReleaseToken(
+                state.sequenceNumber(),
+                state.action() instanceof Action.Release release ? release.releaseAtMillis() : 0);
     }
 
     public static void addEveryCopy(ReadingBlock block, int deviceIndex, int intervalOffset, int wattHours) {

@@ -35,6 +35,13 @@ public enum InjectedBug {
                     "storeState",
                     code -> BuggyMethods.emitCall(code.aload(1), "dropSequenceNumber")
                             .astore(1))),
+    RELEASE_TOKEN_FOR_CURTAILMENT(
+            Promise.P2,
+            new Patch(
+                    "protocol.message.ReleaseToken",
+                    "fromState",
+                    code -> BuggyMethods.emitCall(code.aload(0), "createTokenForAnyState")
+                            .areturn())),
     ACKNOWLEDGEMENT_BEFORE_COMMIT(
             Promise.P7, Patch.replaceBody("gateway.shard.UploadBatcher$SubmittedBatch", "commit", "completeAtOnce")),
     NO_DEDUPLICATION_OF_READINGS(
