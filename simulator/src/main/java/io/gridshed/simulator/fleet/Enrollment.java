@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -44,6 +45,7 @@ public final class Enrollment {
 
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final int LINES_PER_WRITE = 1000;
+    private static final int DEVICES_PER_BLOCK = 65_536;
 
     private Enrollment() {}
 
@@ -130,18 +132,25 @@ public final class Enrollment {
     /** Writes the input of {@code device import}. */
     public static void writeDeviceFile(Population population, Path file) throws IOException {
         ApplianceModel appliances = population.createApplianceModel(0);
-        Stream<EnrolledDevice> devices = IntStream.range(0, population.getDeviceCount())
-                .mapToObj(device -> {
-                    Feeder feeder = population.getFeeder(device);
-                    DeviceRecord record = appliances
-                            .createRecord(device, population.getType(device), feeder.region())
-                            .setDeviceId(Population.formatDeviceId(device))
-                            .setHomeId("h" + population.getHome(device))
-                            .setSubstation(feeder.substation())
-                            .setFeeder(feeder.feederId())
-                            .build();
-                    return new EnrolledDevice(device, feeder.region(), record);
-                });
+        IntFunction<EnrolledDevice> createDevice = device -> {
+            Feeder feeder = population.getFeeder(device);
+            DeviceRecord record = appliances
+                    .createRecord(device, population.getType(device), feeder.region())
+                    .setDeviceId(Population.formatDeviceId(device))
+                    .setHomeId("h" + population.getHome(device))
+                    .setSubstation(feeder.substation())
+                    .setFeeder(feeder.feederId())
+                    .build();
+            return new EnrolledDevice(device, feeder.region(), record);
+        };
+        Stream<EnrolledDevice> devices = IntStream.iterate(
+                        0, start -> start < population.getDeviceCount(), start -> start + DEVICES_PER_BLOCK)
+                .mapToObj(start -> IntStream.range(
+                                start, Math.min(start + DEVICES_PER_BLOCK, population.getDeviceCount()))
+                        .parallel()
+                        .mapToObj(createDevice)
+                        .toList())
+                .flatMap(List::stream);
         try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
             DeviceFileWriter.writeDevices(devices, output);
         }

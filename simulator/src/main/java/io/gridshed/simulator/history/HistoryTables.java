@@ -105,7 +105,8 @@ public final class HistoryTables {
             super(
                     baseName,
                     ".csv.gz",
-                    "device_id,step_us,link_up_us,current_state_us,backlog_reading_count,drained_us");
+                    "device_id,step_us,link_up_us,current_state_us,backlog_reading_count,drained_us",
+                    "first_contact_us");
         }
 
         @Override
@@ -114,6 +115,7 @@ public final class HistoryTables {
             writeOptionalTime(writer, row.currentStateMicros());
             writer.addNumber(row.backlogReadingCount());
             writeOptionalTime(writer, row.drainedMicros());
+            writeOptionalTime(writer, row.firstContactMicros());
         }
 
         @Override
@@ -124,7 +126,8 @@ public final class HistoryTables {
                     cells.get(2).getLong(),
                     parseOptionalTime(cells.get(3)),
                     Math.toIntExact(cells.get(4).getLong()),
-                    parseOptionalTime(cells.get(5)));
+                    parseOptionalTime(cells.get(5)),
+                    parseOptionalTime(cells.get(6)));
         }
     }
 }

@@ -147,7 +147,12 @@ public record Report(
             Recovery connect,
             Recovery durable) {}
 
-    public record OutageReturns(Recovery connect, Recovery durable) {}
+    /**
+     * @param reachable until a sync, answered or not, left the link
+     * @param cutShortCount devices whose link returned so late that the run ended before they had finished and before the
+     *     limit of {@link OutageReporter}. A measure that they had not finished leaves them out
+     */
+    public record OutageReturns(Recovery reachable, Recovery connect, Recovery durable, int cutShortCount) {}
 
     /**
      * The time from the return of a device's link until its first completed sync, or until its buffer was acknowledged.

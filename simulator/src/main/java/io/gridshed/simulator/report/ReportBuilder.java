@@ -62,9 +62,8 @@ public final class ReportBuilder {
                 .orElse(run.startMicros() + Math.round(run.durationSeconds() * 1e6));
         var reconnects = new BacklogReporter(devices, outages, endMicros);
         history.forEachRow(HistoryTables.RECONNECTS, reconnects::recordRow);
-        var outageReturns = new BacklogReporter(devices, outages, endMicros);
+        var outageReturns = new OutageReporter(devices, outages, endMicros);
         history.forEachRow(HistoryTables.OUTAGE_RETURNS, outageReturns::recordRow);
-        Report.Backlog afterOutages = outageReturns.buildBacklog();
         var idlePeriods = new IdlePeriods(history, run, endMicros, requests);
         reconnects.excludeStorms(idlePeriods);
         NavigableSet<Long> nodeStartMicros = readNodeStarts();
@@ -81,7 +80,7 @@ public final class ReportBuilder {
                 buildSteps(new StepReach.RunContext(run, devices, outages, nodeStartMicros, costs)),
                 buildEvents(),
                 reconnects.buildBacklog(),
-                new Report.OutageReturns(afterOutages.connect(), afterOutages.durable()),
+                outageReturns.buildReturns(),
                 history.readRecords(HistoryFile.STARTUP).stream()
                         .reduce(StartupRecord::addShard)
                         .orElse(null),

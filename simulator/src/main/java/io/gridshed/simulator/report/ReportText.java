@@ -92,8 +92,14 @@ public final class ReportText {
         }
         addRecovery("reconnect to connected", backlog.connect());
         addRecovery("reconnect to durable", backlog.durable());
+        addRecovery("outage end to reachable", report.outageReturns().reachable());
         addRecovery("outage end to connected", report.outageReturns().connect());
         addRecovery("outage end to durable", report.outageReturns().durable());
+        if (report.outageReturns().cutShortCount() > 0) {
+            addLine(
+                    "outage ends cut short by the end of the run: %,d",
+                    report.outageReturns().cutShortCount());
+        }
         StartupRecord startup = report.startup();
         if (startup != null) {
             addLine(

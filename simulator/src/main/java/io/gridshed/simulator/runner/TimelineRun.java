@@ -82,6 +82,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         try (fleet;
                 monitor;
                 stormProbe;
+                var _ = new CollectionSchedule(CollectionSchedule.listTimes(scenario, shard), log.getStartMicros());
                 var usage = new UsageSampler(history, log.getStartMicros())) {
             usage.startSamplingFleet(fleet);
             if (shard.index() == 0) {

@@ -114,6 +114,7 @@ class SimulatedFleetTest {
         assertThat(readRows(HistoryTables.RECONNECTS)).hasSize(DEVICE_COUNT).allSatisfy(row -> {
             assertThat(row.backlogReadingCount()).isGreaterThanOrEqualTo(576);
             assertThat(row.currentStateMicros()).isGreaterThan(row.linkUpMicros());
+            assertThat(row.firstContactMicros()).isBetween(row.linkUpMicros(), row.currentStateMicros());
         });
         List<AcknowledgedReadingsRow> acknowledged = readRows(HistoryTables.ACKNOWLEDGED_READINGS);
         assertThat(acknowledged.stream()

@@ -221,10 +221,10 @@ class ReportBuilderTest {
     @Test
     void measuresTheSlowestBacklogWithoutDevicesThatLostTheirLinkAgain() throws IOException {
         try (var reconnects = history.createTable(HistoryTables.RECONNECTS, 0)) {
-            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, toMicros(65)));
-            reconnects.addRow(new ReconnectRow("d1", 1, toMicros(90), toMicros(92), 500, toMicros(95)));
-            reconnects.addRow(new ReconnectRow("d2", 1, toMicros(70), toMicros(71), 500, 0));
-            reconnects.addRow(new ReconnectRow("d3", 2, toMicros(200), toMicros(201), 500, toMicros(210)));
+            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, toMicros(65), 0));
+            reconnects.addRow(new ReconnectRow("d1", 1, toMicros(90), toMicros(92), 500, toMicros(95), 0));
+            reconnects.addRow(new ReconnectRow("d2", 1, toMicros(70), toMicros(71), 500, 0, 0));
+            reconnects.addRow(new ReconnectRow("d3", 2, toMicros(200), toMicros(201), 500, toMicros(210), 0));
         }
         addLinkRow(72, "d2", LINK_DOWN);
 
@@ -243,8 +243,10 @@ class ReportBuilderTest {
     void reportsDevicesThatNeverFinishAfterTheirLinkReturns() throws IOException {
         try (var reconnects = history.createTable(HistoryTables.RECONNECTS, 0);
                 var outageReturns = history.createTable(HistoryTables.OUTAGE_RETURNS, 0)) {
-            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, 0));
-            outageReturns.addRow(new ReconnectRow("d1", 0, toMicros(60), 0, 1, 0));
+            reconnects.addRow(new ReconnectRow("d0", 1, toMicros(60), toMicros(61), 500, 0, 0));
+            outageReturns.addRow(new ReconnectRow("d1", 0, toMicros(60), 0, 1, 0, toMicros(80)));
+            outageReturns.addRow(new ReconnectRow("d2", 0, toMicros(341), 0, 1, 0, 0));
+            outageReturns.addRow(new ReconnectRow("d3", 0, toMicros(340), 0, 0, toMicros(340), toMicros(341)));
         }
         addLinkRow(360, "d1", LINK_DOWN);
 
@@ -253,7 +255,10 @@ class ReportBuilderTest {
         assertThat(report.backlog().drainSeconds()).isInfinite();
         assertThat(report.backlog().durable())
                 .isEqualTo(new Report.Recovery(0, Double.POSITIVE_INFINITY, 0, 1, 0, 340));
-        assertThat(report.outageReturns().connect()).isEqualTo(new Report.Recovery(0, null, 0, 0, 1, 300));
+        assertThat(report.outageReturns().connect())
+                .isEqualTo(new Report.Recovery(0, Double.POSITIVE_INFINITY, 0, 1, 1, 300));
+        assertThat(report.outageReturns().reachable()).isEqualTo(new Report.Recovery(2, 20.0, 20, 0, 0, 0));
+        assertThat(report.outageReturns().cutShortCount()).isEqualTo(1);
         assertThat(ReportText.formatReport(report))
                 .anyMatch(line -> line.contains("1 unfinished and 0 interrupted, after up to 340.0 s"));
     }
@@ -264,7 +269,7 @@ class ReportBuilderTest {
             for (String id : listIds(0, 100)) {
                 addLinkRow(id.equals("d0") ? 10 : 200, id, LINK_DOWN);
                 addLinkRow(260, id, LINK_UP);
-                reconnects.addRow(new ReconnectRow(id, 1, toMicros(260), toMicros(261), 500, toMicros(300)));
+                reconnects.addRow(new ReconnectRow(id, 1, toMicros(260), toMicros(261), 500, toMicros(300), 0));
             }
         }
 

@@ -63,7 +63,8 @@ final class AccessNetwork {
                 nowMillis);
         byte[] bytes = datagram.toByteArray();
         for (int copy = 0; copy < copyCount; copy++) {
-            startTransit(new ToServer(device, port, socketIndex, bytes, confirmed), Direction.TO_SERVER, sentMicros);
+            startTransit(
+                    new ToServer(device, port, socketIndex, bytes, kind, confirmed), Direction.TO_SERVER, sentMicros);
         }
     }
 
@@ -204,6 +205,7 @@ final class AccessNetwork {
         private final ServerPort destination;
         private final int socketIndex;
         private final byte[] datagram;
+        private final MessageKind kind;
         private final @Nullable LoggedCommand confirmed;
 
         ToServer(
@@ -211,11 +213,13 @@ final class AccessNetwork {
                 ServerPort destination,
                 int socketIndex,
                 byte[] datagram,
+                MessageKind kind,
                 @Nullable LoggedCommand confirmed) {
             super(device);
             this.destination = destination;
             this.socketIndex = socketIndex;
             this.datagram = datagram;
+            this.kind = kind;
             this.confirmed = confirmed;
         }
 
@@ -223,6 +227,9 @@ final class AccessNetwork {
         void deliverMessage() {
             if (confirmed != null) {
                 device.recorder.logConfirmed(confirmed);
+            }
+            if (kind == MessageKind.SYNC) {
+                device.recorder.recordContact();
             }
             // A flush may reorder datagrams, so it holds at most one of each device.
             if (device.pendingFlushNumber > flushCount) {
@@ -234,7 +241,7 @@ final class AccessNetwork {
 
         @Override
         Transit createCopy() {
-            return new ToServer(device, destination, socketIndex, datagram, confirmed);
+            return new ToServer(device, destination, socketIndex, datagram, kind, confirmed);
         }
     }
 

@@ -136,6 +136,16 @@ final class DeviceRecorder {
         outageReturn = new LinkReturn(log.outageReturns, deviceId, 0, loop.getNowMicros(), readingCount);
     }
 
+    /** Records that a datagram from which a node learns the device's address and state has left the link. */
+    void recordContact() {
+        if (stepReturn != null) {
+            stepReturn.recordContact(loop.getNowMicros());
+        }
+        if (outageReturn != null) {
+            outageReturn.recordContact(loop.getNowMicros());
+        }
+    }
+
     void recordCompletedSync() {
         requiresNewSession = false;
         recordProgress(true, 0);

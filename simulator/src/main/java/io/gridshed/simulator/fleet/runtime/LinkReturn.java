@@ -11,6 +11,7 @@ final class LinkReturn {
     private final long stepMicros;
     private final long linkUpMicros;
     private final int readingCount;
+    private long firstContactMicros;
     private long currentStateMicros;
     private long drainedMicros;
     private int acknowledgedCount;
@@ -24,11 +25,18 @@ final class LinkReturn {
         drainedMicros = readingCount == 0 ? linkUpMicros : 0;
     }
 
+    void recordContact(long nowMicros) {
+        if (firstContactMicros == 0) {
+            firstContactMicros = nowMicros;
+        }
+    }
+
     /** Returns this instance, or null once it has written its complete row. */
     @Nullable
     LinkReturn recordProgress(boolean hasCompletedSync, int newlyAcknowledgedCount, long nowMicros) {
         if (hasCompletedSync && currentStateMicros == 0) {
             currentStateMicros = nowMicros;
+            recordContact(nowMicros);
         }
         acknowledgedCount += newlyAcknowledgedCount;
         if (acknowledgedCount >= readingCount && drainedMicros == 0) {
@@ -50,7 +58,8 @@ final class LinkReturn {
                     open.linkUpMicros,
                     open.currentStateMicros,
                     open.readingCount,
-                    open.drainedMicros));
+                    open.drainedMicros,
+                    open.firstContactMicros));
         }
     }
 }
