@@ -2,10 +2,13 @@ package io.gridshed.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.server.node.SystemTimeSource;
 import java.net.DatagramSocket;
 import java.net.Socket;
@@ -61,6 +64,17 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackages("gateway", "region"))
                 .check(CLASSES);
+    }
+
+    @Test
+    void noPartOfTheGatewayRetainsItsAssembler() {
+        noFields()
+                .that()
+                .areDeclaredInClassesThat()
+                .doNotBelongToAnyOf(GatewayCore.class)
+                .should()
+                .haveRawType(GatewayCore.class)
+                .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.gridshed.gateway..")));
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.link;
 
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
-import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.function.IntConsumer;
 
@@ -16,7 +16,7 @@ public final class HomeOutages {
     /** An odd count means that the link is down. */
     private final int[] transitionCounts;
 
-    private final DeadlineWheel transitions;
+    private final TimerWheel transitions;
     private final IntConsumer transitionHandler = this::toggleLink;
     private long tick;
 
@@ -32,7 +32,7 @@ public final class HomeOutages {
         this.homes = homes;
         this.listener = listener;
         transitionCounts = new int[homes.length];
-        transitions = new DeadlineWheel(homes.length, firstTick);
+        transitions = new TimerWheel(1, TimerWheel.MAX_BUCKET_COUNT, firstTick - 1);
         tick = firstTick;
         for (int homeSlot = 0; homeSlot < homes.length; homeSlot++) {
             scheduleTransition(homeSlot);

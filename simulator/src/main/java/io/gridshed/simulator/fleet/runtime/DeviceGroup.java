@@ -2,6 +2,7 @@ package io.gridshed.simulator.fleet.runtime;
 
 import com.google.common.io.Closer;
 import io.gridshed.agent.AgentRuntime;
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.fleet.FleetProgress;
@@ -17,7 +18,6 @@ import io.gridshed.simulator.fleet.settings.ClockSettings;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.step.DeviceStep;
-import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 import io.gridshed.simulator.history.HistoryFile;
@@ -84,7 +84,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 blueprint.credentials().listHosts());
         context = new GroupContext(
                 loop,
-                new DeadlineWheel(deviceNumbers.length, loop.getNextTick()),
+                new TimerWheel(1, TimerWheel.MAX_BUCKET_COUNT, loop.getNextTick() - 1),
                 // Session nonces must differ between runs against one cluster, so this stream is not seeded.
                 new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
                 new AccessNetwork(

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.agent.AgentRuntime;
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
-import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 
@@ -14,7 +14,7 @@ import io.gridshed.simulator.fleet.truth.ShedLedgers;
  */
 record GroupContext(
         EventLoop loop,
-        DeadlineWheel wakeups,
+        TimerWheel wakeups,
         AgentRuntime agents,
         AccessNetwork network,
         GroupLog log,

@@ -2,6 +2,7 @@ package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.agent.DeviceAgent;
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SyncReply;
@@ -12,7 +13,6 @@ import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.step.DeviceStep.DisconnectMode;
-import io.gridshed.simulator.fleet.timer.DeadlineWheel;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.LoggedCommand;
 import org.jspecify.annotations.Nullable;
@@ -256,7 +256,7 @@ final class SimulatedDevice extends DeviceHardware {
 
     /** Keeps the truth current, turns a resident's override into an opt-out, and schedules the next wake-up. */
     void finishAgentCall() {
-        long deadlineTick = DeadlineWheel.NO_DEADLINE;
+        long deadlineTick = TimerWheel.NO_DEADLINE;
         if (meter.wasEverCurtailed()) {
             advanceAppliance();
             if (meter.getAppliance().isOverridden()) {

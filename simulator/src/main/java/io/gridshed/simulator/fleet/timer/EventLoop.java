@@ -1,6 +1,7 @@
 package io.gridshed.simulator.fleet.timer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.core.time.TimerWheel;
 import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -140,7 +141,7 @@ public final class EventLoop {
         return nowMicros / 1000;
     }
 
-    /** Returns the tick that a {@link DeadlineWheel} of this loop's worker starts from. */
+    /** Returns the tick that a {@link TimerWheel} of this loop's worker starts from. */
     public long getNextTick() {
         return nextTimerTick;
     }
