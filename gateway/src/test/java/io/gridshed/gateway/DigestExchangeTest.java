@@ -19,7 +19,7 @@ class DigestExchangeTest {
     private static final int DEVICE_COUNT = 600;
     private static final int ALL_NODES = (1 << NODE_COUNT) - 1;
     private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, NODE_COUNT)
-            .mapToObj(nodeIndex -> new NodeAddress("node" + nodeIndex, 1, 2, 3))
+            .mapToObj(nodeIndex -> new NodeAddress("north-" + nodeIndex, 1, 2, 3))
             .toList());
 
     /** The nodes of device 0, highest-ranked first. */

@@ -40,6 +40,11 @@ public final class RegionLink {
     /** After this delay a call also goes to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
+    private static final Duration DEVICE_STATUS_HEDGE_DELAY = Duration.ofMillis(50);
+
+    /** Longer, because each further request makes every node of the cell scan its devices of the event. */
+    private static final Duration EVENT_STATUS_HEDGE_DELAY = Duration.ofMillis(120);
+
     /** The same for deliveries, which are part of reach time. A repeated delivery costs one small entry. */
     private static final Duration DELIVERY_HEDGE_DELAY = Duration.ofMillis(120);
 
@@ -128,12 +133,12 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setAfterRoundNumber(afterRound)
                 .build();
-        return queryRegion(HEDGE_DELAY, stub -> stub.getEventStatus(request));
+        return queryRegion(EVENT_STATUS_HEDGE_DELAY, stub -> stub.getEventStatus(request));
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
         return queryRegion(
-                HEDGE_DELAY,
+                DEVICE_STATUS_HEDGE_DELAY,
                 stub -> stub.getDeviceStatus(GetDeviceStatusRequest.newBuilder()
                         .setDeviceId(deviceId)
                         .build()));

@@ -33,7 +33,7 @@ class PartitionedObservationsTest {
     private static final int NODE_COUNT = 5;
     private static final int ALL_NODES = 0b11111;
     private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, NODE_COUNT)
-            .mapToObj(nodeIndex -> new NodeAddress("node" + nodeIndex, 1, 2, 3))
+            .mapToObj(nodeIndex -> new NodeAddress("north-" + nodeIndex, 1, 2, 3))
             .toList());
 
     private final PlannerFixture region = new PlannerFixture();

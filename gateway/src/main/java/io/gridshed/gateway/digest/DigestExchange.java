@@ -201,6 +201,20 @@ public final class DigestExchange {
         return removeUnsynchronizedNodes(nodeMask, sourceMasks);
     }
 
+    /** Marks peers that have not answered a query in time. The next digest of each clears its mark. */
+    public void suspectNodes(int nodeMask) {
+        for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
+            Subscription subscription = subscriptions.get(nodeIndex);
+            if (subscription != null) {
+                subscription.isSuspected = true;
+            }
+        }
+    }
+
+    public int findSuspectedNodes() {
+        return findNodes(peer -> peer.isSuspected) & ~localMask;
+    }
+
     /**
      * Removes the node with the most missing streams until none is missing. A missing stream counts more against its
      * receiver, since the sender lacks nothing.
@@ -283,6 +297,7 @@ public final class DigestExchange {
         private volatile int synchronizedMask;
 
         private volatile boolean isCopyComplete;
+        private volatile boolean isSuspected;
         private volatile boolean isClosed;
 
         private Subscription(int nodeIndex) {
@@ -301,6 +316,7 @@ public final class DigestExchange {
                 }
             }
             digestNanos = timeSource.getMonotonicNanos();
+            isSuspected = false;
             if (digest.getSynchronizedNodeHashesCount() > 0) {
                 synchronizedMask = ranks.toNodeMask(digest.getSynchronizedNodeHashesList());
             }

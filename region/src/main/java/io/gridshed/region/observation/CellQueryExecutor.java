@@ -92,7 +92,10 @@ public final class CellQueryExecutor implements QueryExecutor {
     @Override
     public List<ObservationAnswer> executeQuery(ObservationQuery query) {
         try {
-            return runAttempts(query, awaitMajority());
+            int nodeMask = awaitMajority();
+            int responsiveMask = nodeMask & ~exchange.findSuspectedNodes();
+            return runAttempts(
+                    query, responsiveMask != 0 && hasAllReplicas(query, responsiveMask) ? responsiveMask : nodeMask);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw Status.UNAVAILABLE
@@ -123,16 +126,8 @@ public final class CellQueryExecutor implements QueryExecutor {
         int excludedMask = 0;
         var attempt = new Attempt(query, firstNodeMask, progress);
         while (true) {
-            Optional<Attempt> complete = awaitAny(List.of(attempt), progress, HEDGE_DELAY);
-            if (complete.isEmpty()) {
-                List<Attempt> attempts = new ArrayList<>(List.of(attempt));
-                int hedgeMask = exchange.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
-                if (hasAllReplicas(query, hedgeMask)) {
-                    repeatedAttemptCounter.increment();
-                    attempts.add(new Attempt(query, hedgeMask, progress));
-                }
-                complete = awaitAny(attempts, progress, ANSWER_TIMEOUT);
-            }
+            Optional<Attempt> complete = awaitAnswers(query, attempt, excludedMask, progress);
+            exchange.suspectNodes(attempt.findMissingNodes());
             if (complete.isPresent()) {
                 return complete.get().getAnswers();
             }
@@ -150,18 +145,31 @@ public final class CellQueryExecutor implements QueryExecutor {
                                 .allMatch(deviceIndex -> (ranks.getReplicaMask(deviceIndex) & nodeMask) != 0));
     }
 
-    /** Returns the first attempt that has all its answers, or nothing once all have failed or {@code timeout} has passed. */
-    private Optional<Attempt> awaitAny(List<Attempt> attempts, Signal progress, Duration timeout)
+    /** Returns {@code attempt} or its hedge once it has all its answers, or nothing after a failure or the timeout. */
+    private Optional<Attempt> awaitAnswers(ObservationQuery query, Attempt attempt, int excludedMask, Signal progress)
             throws InterruptedException {
-        long deadlineNanos = context.timeSource().getMonotonicNanos() + timeout.toNanos();
+        long startNanos = context.timeSource().getMonotonicNanos();
+        List<Attempt> attempts = new ArrayList<>(List.of(attempt));
         while (true) {
             Optional<Attempt> complete =
                     attempts.stream().filter(Attempt::isComplete).findFirst();
-            long remainingNanos = deadlineNanos - context.timeSource().getMonotonicNanos();
-            if (complete.isPresent() || remainingNanos <= 0 || attempts.stream().allMatch(Attempt::hasFailed)) {
+            Duration elapsed = Duration.ofNanos(context.timeSource().getMonotonicNanos() - startNanos);
+            if (complete.isPresent()
+                    || elapsed.compareTo(ANSWER_TIMEOUT) >= 0
+                    || attempts.stream().allMatch(Attempt::hasFailed)) {
                 return complete;
             }
-            progress.awaitNotification(Duration.ofNanos(remainingNanos));
+            boolean isHedgeDue = elapsed.compareTo(HEDGE_DELAY) >= 0;
+            // Each late answer leaves fewer nodes missing, and so can make a hedge possible.
+            if (isHedgeDue && attempts.size() == 1) {
+                int hedgeMask = exchange.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
+                if (hasAllReplicas(query, hedgeMask)) {
+                    repeatedAttemptCounter.increment();
+                    attempts.add(new Attempt(query, hedgeMask, progress));
+                    continue;
+                }
+            }
+            progress.awaitNotification((isHedgeDue ? ANSWER_TIMEOUT : HEDGE_DELAY).minus(elapsed));
         }
     }
 

@@ -70,6 +70,7 @@ class CellQueryExecutorTest {
     /** The nodes' monotonic time. It advances only on request, so that a busy machine causes no timeout. */
     private final AtomicLong nowNanos = new AtomicLong();
 
+    private volatile long delayedUntilNanos;
     private ClusterDirectory directory;
 
     @AfterEach
@@ -96,6 +97,8 @@ class CellQueryExecutorTest {
         RegionObservations observations = nodes.getFirst().observations();
         assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
 
+        // A second node answers only after the first chance to hedge.
+        delayedUntilNanos = nowNanos.get() + Duration.ofMillis(300).toNanos();
         unresponsiveNodes.add(1);
         assertThat(runWithAdvancingTime(Duration.ofSeconds(1), () -> observations.countHeardDevices(HEARD_MILLIS)))
                 .isEqualTo(DEVICE_COUNT);
@@ -203,6 +206,9 @@ class CellQueryExecutorTest {
         var faultyService = new PartitionServiceGrpc.PartitionServiceImplBase() {
             @Override
             public void queryPartition(QueryPartitionRequest request, StreamObserver<ObservationAnswer> observer) {
+                if (position == NODE_COUNT - 1) {
+                    await().atMost(TIMEOUT).until(() -> nowNanos.get() >= delayedUntilNanos);
+                }
                 if (!unresponsiveNodes.contains(position)) {
                     service.queryPartition(request, observer);
                 }
