@@ -14,8 +14,14 @@ import io.gridshed.protocol.message.UploadCredit;
 final class BacklogCreditAllocator {
     static final UploadCredit CONTINUATION = new UploadCredit(ReadingChunk.MAX_READING_COUNT, 0);
 
-    /** Uploads are long datagrams, and the leader of the readings log sends those of all nodes to every voter. */
-    private static final double LINK_FRACTION = 1.0 / 16;
+    /** The share of a link's datagram rate for a node's uploads, which are long datagrams. */
+    private static final double MAX_LINK_FRACTION = 0.25;
+
+    /** The compressed uploads that the readings log's leader may send, per datagram of its link's rate. */
+    private static final double LEADER_LINK_FACTOR = 2;
+
+    /** Nodes beyond five are usually non-voters, which get no readings. */
+    private static final int MAX_FOLLOWER_COUNT = 4;
 
     private static final int ESTIMATED_BYTES_PER_READING = 2;
     private static final int ESTIMATED_READINGS_PER_DATAGRAM = 640;
@@ -38,9 +44,11 @@ final class BacklogCreditAllocator {
     private double nextStartMillis;
     private double lastRetryMillis;
 
-    BacklogCreditAllocator(ReadingSink sink, int linkDatagramsPerSecond) {
+    BacklogCreditAllocator(ReadingSink sink, int linkDatagramsPerSecond, int nodeCount) {
         this.sink = sink;
-        spacingMillis = 1000 / (LINK_FRACTION * linkDatagramsPerSecond);
+        // The leader sends the uploads of all nodes to each follower.
+        double linkFraction = LEADER_LINK_FACTOR / nodeCount / Math.clamp(nodeCount - 1L, 1, MAX_FOLLOWER_COUNT);
+        spacingMillis = 1000 / (Math.min(linkFraction, MAX_LINK_FRACTION) * linkDatagramsPerSecond);
     }
 
     UploadCredit grantCredit(int bufferedReadingCount, long nowMillis) {

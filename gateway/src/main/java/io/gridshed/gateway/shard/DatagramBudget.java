@@ -73,8 +73,13 @@ final class DatagramBudget {
         wasExhausted |= tokens.getTokenCount() == 0;
     }
 
-    double getRatePerSecond() {
-        return 1000 * rate;
+    double getRatePerMillisecond() {
+        return rate;
+    }
+
+    /** Replies are not confirmed, so nothing would correct a rate that is too low for them. */
+    double getReplyRatePerMillisecond() {
+        return Math.max(rate, initialRate);
     }
 
     /** Returns the time between two retries that each device of a shard with {@code sessionCount} sessions is granted. */

@@ -8,6 +8,7 @@ import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.digest.DigestExchange;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -43,7 +44,12 @@ public final class GatewayCore {
                 settings.barrierIntervalMs(),
                 counters,
                 () -> wakeShards(WakeReason.BARRIER_COMPLETED));
-        credits = new BacklogCreditAllocator(dependencies.readingSink(), settings.initialExchangesPerS());
+        credits = new BacklogCreditAllocator(
+                dependencies.readingSink(),
+                settings.initialExchangesPerS(),
+                Objects.requireNonNull(dependencies.nodeLists().get(dependencies.region()))
+                        .getNodes()
+                        .size());
         shards = WorkerGroup.createGroup(
                 new ShardLayout(
                         settings.computeShardCount(processorCount),

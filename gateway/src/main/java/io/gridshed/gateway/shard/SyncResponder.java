@@ -60,6 +60,11 @@ final class SyncResponder {
     /** Ordered by barrier number. */
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
+    /** One barrier frees the replies of 150 ms, which sent at once would overflow the network interface's queue. */
+    private final TokenBucket replyTokens = new TokenBucket();
+
+    private long refillMillis;
+
     SyncResponder(
             GatewayClock clock,
             BarrierScheduler barriers,
@@ -108,6 +113,11 @@ final class SyncResponder {
 
     /** Answers one batch of the syncs whose barrier has completed or timed out. Returns whether there was any. */
     boolean sendReplies(long nowMillis) {
+        replyTokens.refillTokens(
+                nowMillis - refillMillis,
+                grants.budget().getReplyRatePerMillisecond(),
+                replyTokens.getTokenCount() == 0);
+        refillMillis = nowMillis;
         if (pendingSyncs.isEmpty()) {
             return false;
         }
@@ -117,7 +127,8 @@ final class SyncResponder {
         boolean isClockValid = clock.isRegionTimeValid();
         long regionTimeMillis = clock.getRegionTimeMillis();
         int handledCount = 0;
-        for (; handledCount < Worker.BATCH_SIZE && !pendingSyncs.isEmpty(); handledCount++) {
+        int allowedCount = Math.min(Worker.BATCH_SIZE, replyTokens.getTokenCount());
+        for (; handledCount < allowedCount && !pendingSyncs.isEmpty(); handledCount++) {
             PendingSync sync = pendingSyncs.getFirst();
             boolean hasBarrier = isClockValid && sync.barrierNumber <= barrier.number();
             boolean isExpired = !isClockValid || nowMillis >= sync.deadlineMillis;
@@ -134,6 +145,7 @@ final class SyncResponder {
                 awaitNextBarrier(sync);
             }
         }
+        replyTokens.spendTokens(handledCount);
         return handledCount > 0;
     }
 

@@ -72,7 +72,7 @@ public enum CapacityExperiment {
         List<ModelHome> storm = disconnectHomes(cell, 0.53, /* addsBacklog= */ true);
         cell.runFor(60);
         long startMillis = cell.getNowMillis();
-        long handshakeCount = run.countHandshakes();
+        long handshakeCount = cell.handshakeCount;
         run.scheduleReconnects(storm, 0.465, 2);
         cell.runFor(10);
         cell.cutLeaderPower();
@@ -87,7 +87,7 @@ public enum CapacityExperiment {
         cell.runFor(70);
         run.measureRound("event", 0.6, ROUND_COMMIT_SECONDS, 70);
         long startMillis = cell.getNowMillis();
-        long handshakeCount = run.countHandshakes();
+        long handshakeCount = cell.handshakeCount;
         run.scheduleReconnects(storm, 0.5, 3);
         cell.runFor(6);
         cell.cutLeaderPower();

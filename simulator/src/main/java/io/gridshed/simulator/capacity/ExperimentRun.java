@@ -33,7 +33,7 @@ final class ExperimentRun {
         Map<String, LongSupplier> counters = new LinkedHashMap<>();
         counters.put("device_datagrams", () -> cell.deviceDatagramCount);
         counters.put("completed_syncs", () -> cell.completedSyncCount);
-        counters.put("handshakes", this::countHandshakes);
+        counters.put("handshakes", () -> cell.handshakeCount);
         counters.put("pushes", this::countPushes);
         counters.put("inbound_drops", () -> cell.sumOverNodes(node -> node.link.inbound.getDroppedCount()));
         counters.put("outbound_drops", () -> cell.sumOverNodes(node -> node.link.outbound.getDroppedCount()));
@@ -69,7 +69,8 @@ final class ExperimentRun {
         recordDelays("return_to_state", homes, home -> home.linkUpMillis, home -> home.syncedMillis);
         recordDelays("return_to_durable", homes, home -> home.linkUpMillis, home -> home.drainedMillis);
         recordDelays("backlog_durable", homes, _ -> startMillis, home -> home.drainedMillis);
-        figures.put("handshake_count", (double) (countHandshakes() - previousHandshakeCount) * cell.parameters.scale());
+        figures.put(
+                "handshake_count", (double) (cell.handshakeCount - previousHandshakeCount) * cell.parameters.scale());
     }
 
     void recordDelays(
@@ -95,10 +96,6 @@ final class ExperimentRun {
         double factor = cell.parameters.scale() / seconds;
         figures.put(name + "_datagrams_per_s", factor * (cell.deviceDatagramCount - datagramCount));
         figures.put(name + "_syncs_per_s", factor * (cell.completedSyncCount - syncCount));
-    }
-
-    long countHandshakes() {
-        return cell.sumOverNodes(node -> node.getGateway().getHandshakeCount());
     }
 
     private long countPushes() {

@@ -30,6 +30,7 @@ final class ModelCell implements TimeSource {
 
     long deviceDatagramCount;
     long completedSyncCount;
+    long handshakeCount;
 
     private final Bottleneck fleetProcessors = new Bottleneck(events, FLEET_QUEUE_MICROS);
     private final ModelDevice.Factory devices;

@@ -13,6 +13,8 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.util.List;
@@ -71,7 +73,15 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
     }
 
     void receiveDatagram(byte[] datagram, long nowMillis) {
-        agent.receiveDatagram(datagram, 0, datagram.length, nowMillis);
+        FromNode message = agent.decodeDatagram(datagram, 0, datagram.length);
+        if (message instanceof FromNode.SyncResponse response
+                && !(response.reply() instanceof SyncReply.Unavailable)
+                && agent.findRequestSentMillis(response) != DeviceAgent.NOT_OUTSTANDING) {
+            home.countAcceptedReply();
+        }
+        if (message != null) {
+            agent.receiveMessage(message, nowMillis);
+        }
     }
 
     void notifyLinkUp(long nowMillis) {

@@ -82,6 +82,10 @@ final class ModelHome {
 
     void recordCompletedSync() {
         syncedMillis = Math.min(syncedMillis, cell.getNowMillis());
+    }
+
+    /** Counts a reply that ends an exchange, which is the goodput. Duplicate and abandoned ones do not. */
+    void countAcceptedReply() {
         cell.completedSyncCount++;
     }
 

@@ -105,6 +105,7 @@ final class ModelThread {
         boolean hasWork = program.runOnce() || !socketBuffer.isEmpty();
         passMicros += HANDLE_MICROS * (program.getHandledCount() - handledCount)
                 + HANDSHAKE_MICROS * (program.getHandshakeCount() - handshakeCount);
+        cell.handshakeCount += program.getHandshakeCount() - handshakeCount;
         long sleepMicros = hasWork ? 1 : program.getPollIntervalMillis() * EventQueue.MILLISECOND;
         cell.events.scheduleTask(getElapsedMicros() + sleepMicros, () -> runPass(program));
     }
