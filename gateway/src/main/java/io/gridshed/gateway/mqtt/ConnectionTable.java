@@ -72,4 +72,9 @@ final class ConnectionTable implements DeviceLink {
                     new Downlink.Push(new Command(state.toState(), deliverByMillis)), writeDeadlineNanos);
         }
     }
+
+    @Override
+    public boolean isReliable() {
+        return true;
+    }
 }

@@ -11,4 +11,9 @@ public interface DeviceLink {
      * @param writeDeadlineNanos the monotonic time after which the message must not be written to a socket
      */
     void sendPush(int deviceIndex, DesiredStateView state, long deliverByMillis, long writeDeadlineNanos);
+
+    /** Returns whether the transport itself repeats what the network loses. */
+    default boolean isReliable() {
+        return false;
+    }
 }

@@ -29,6 +29,9 @@ final class PushScheduler {
     /** A loss costs a slow link most, so such a link gets the early attempts before it can have answered. */
     private static final int MAX_EARLY_TIMEOUT_MILLIS = 200;
 
+    /** Over TCP a copy would only queue behind the original, so it replaces just a push that missed its send window. */
+    private static final int RELIABLE_TIMEOUT_MILLIS = 600;
+
     /** After these, the device gets its state from its next sync. */
     private static final int MAX_ATTEMPTS = 8;
 
@@ -280,6 +283,10 @@ final class PushScheduler {
     }
 
     private int computeTimeoutMillis(int slot) {
+        DeviceLink link = sessions.getLink(slot);
+        if (link != null && link.isReliable()) {
+            return RELIABLE_TIMEOUT_MILLIS << (attemptCounts[slot] - 1);
+        }
         int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
         return attemptCounts[slot] < EARLY_ATTEMPT_COUNT
                 ? Math.min(timeoutMillis, MAX_EARLY_TIMEOUT_MILLIS)
