@@ -74,3 +74,5 @@ objects per device. With huge pages and a growing heap, `perf` showed 15% in the
 The cost is the trip through the network stack, not the call, so the simulator uses plain `DatagramChannel`. Segmentation
 offload is the largest known headroom: about 3 µs per exchange in a burst, where many confirmations of equal size go to one
 node. It is not built; it needs Linux-only socket code beside the portable one.
+
+[simulator-cost.md](simulator-cost.md) continues this entry, with segmentation and prefetching built.
