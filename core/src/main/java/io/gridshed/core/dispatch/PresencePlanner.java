@@ -1,5 +1,7 @@
 package io.gridshed.core.dispatch;
 
+import java.time.Duration;
+import com.google.common.primitives.Longs;
 import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.common.collect.Iterables;
@@ -42,11 +44,22 @@ public final class PresencePlanner {
     private static final double PROMPT_POWER_FRACTION = 0.02;
     private static final long COMMIT_INTERVAL_MILLIS = 5000;
 
+    private static final long MIN_POLL_INTERVAL_MILLIS = 250;
+
+    /** Finding presence scans every device, so these rates bound its CPU time. */
+    private static final int CHANGING_DEVICES_PER_MILLISECOND = 2000;
+
+    private static final int STEADY_DEVICES_PER_MILLISECOND = 400;
+
+    /** Presence is steady while a poll finds that less than this share of the reporting devices has changed. */
+    private static final double STEADY_DEVICE_FRACTION = 0.005;
+
     private final RegionState state;
     private final PresenceSource source;
     private long lastPlanMillis;
     private int nextBlockIndex;
     private int staleCount;
+    private boolean isSteady;
 
     public PresencePlanner(RegionState state, PresenceSource source) {
         this.state = state;
@@ -69,6 +82,7 @@ public final class PresencePlanner {
                 .map(found -> keepUnreportedPower(found, committed.power()))
                 .orElse(null);
         if (observed == null || observed.equals(committed)) {
+            isSteady = observed != null && !committed.reportingDevices().isEmpty();
             return List.of();
         }
         List<RoaringBitmap> changes = List.of(
@@ -77,6 +91,7 @@ public final class PresencePlanner {
                 RoaringBitmap.andNot(observed.disqualifiedDevices(), committed.disqualifiedDevices()),
                 RoaringBitmap.andNot(committed.disqualifiedDevices(), observed.disqualifiedDevices()));
         RoaringBitmap changed = RoaringBitmap.or(changes.iterator());
+        isSteady = changed.getCardinality() < STEADY_DEVICE_FRACTION * committed.reportingDevices().getCardinality();
         boolean isDue = Math.abs(nowMillis - lastPlanMillis) >= COMMIT_INTERVAL_MILLIS
                 || changed.getCardinality()
                         > PROMPT_DEVICE_FRACTION * committed.reportingDevices().getCardinality()
@@ -90,6 +105,15 @@ public final class PresencePlanner {
         // The power comes first, so that no device is a candidate without it.
         entries.set(0, entries.getFirst().toBuilder().setPower(observed.power()).build());
         return entries;
+    }
+
+    /** Returns the delay until the next call of {@link #planPresenceChanges}. */
+    public Duration getPollInterval() {
+        int deviceCount = state.getRegistry().getDeviceCount();
+        return Duration.ofMillis(Longs.max(
+                MIN_POLL_INTERVAL_MILLIS,
+                deviceCount / CHANGING_DEVICES_PER_MILLISECOND,
+                isSteady ? Math.min(COMMIT_INTERVAL_MILLIS, deviceCount / STEADY_DEVICES_PER_MILLISECOND) : 0));
     }
 
     /** Compares the next few blocks of the table with the state, and returns an entry that reindexes the stale ones. */

@@ -47,6 +47,21 @@ class PresencePlannerTest {
     }
 
     @Test
+    void pollsLessOftenWhilePresenceIsSteady() {
+        region.enrollDevices(120_000, 1);
+        observePresence(RoaringBitmap.bitmapOfRange(0, 100_000), 500);
+        commitChanges();
+
+        observePresence(RoaringBitmap.bitmapOfRange(400, 100_000), 500);
+        commitChanges();
+        assertThat(planner.getPollInterval()).hasMillis(300);
+
+        observePresence(RoaringBitmap.bitmapOfRange(400, 101_000), 500);
+        commitChanges();
+        assertThat(planner.getPollInterval()).hasMillis(250);
+    }
+
+    @Test
     void keepsTheCommittedPresenceWhilePresenceIsUnknown() {
         observePresence(RoaringBitmap.bitmapOfRange(0, 100), 500);
         assertThat(commitChanges()).hasSize(1);

@@ -10,11 +10,6 @@ import java.util.Optional;
 
 /** Keeps the committed candidate table current while this node leads, one entry at a time. Not thread-safe. */
 final class PresenceCommitter {
-    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(250);
-
-    /** Finding presence costs time linear in the devices, so a large region is polled less often. */
-    private static final int DEVICES_PER_POLL_MILLISECOND = 2000;
-
     /** The pause after each entry. It limits presence to about 1.4 MB/s per follower, and leaves the log to rounds. */
     private static final Duration ENTRY_INTERVAL = Duration.ofMillis(50);
 
@@ -34,8 +29,7 @@ final class PresenceCommitter {
     }
 
     Duration getPollInterval() {
-        int deviceCount = control.getState().getRegistry().getDeviceCount();
-        return Duration.ofMillis(Math.max(MIN_POLL_INTERVAL.toMillis(), deviceCount / DEVICES_PER_POLL_MILLISECOND));
+        return planner.getPollInterval();
     }
 
     void commitDueChanges() throws InterruptedException {
