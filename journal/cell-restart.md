@@ -56,7 +56,7 @@ The first version of the prefetch gained nothing in three runs. It discarded the
 | No transparent huge pages; higher thresholds for C1 | 52 and 56 s of CPU time for the four nodes, against 52 s |
 | No bytecode verification | 48 s. Not worth the loss of a safety check |
 | Only C1 | 44 s, but the gateway needs C2 |
-| The JDK's ahead-of-time cache | Not tried. It needs a training run that exits, and scenarios start nodes with an agent |
+| The JDK's ahead-of-time cache | Not tried then; see [start-time.md](start-time.md) |
 | An archive for `gridshed server` under systemd | Not built. The installation is read-only there, and a node with its own cores gains the least |
 
 ## What is left

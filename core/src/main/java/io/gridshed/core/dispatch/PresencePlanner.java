@@ -1,10 +1,9 @@
 package io.gridshed.core.dispatch;
 
-import java.time.Duration;
-import com.google.common.primitives.Longs;
 import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.region.Bitmaps;
@@ -13,6 +12,7 @@ import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.Presence;
 import io.gridshed.core.selection.PresenceSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +91,8 @@ public final class PresencePlanner {
                 RoaringBitmap.andNot(observed.disqualifiedDevices(), committed.disqualifiedDevices()),
                 RoaringBitmap.andNot(committed.disqualifiedDevices(), observed.disqualifiedDevices()));
         RoaringBitmap changed = RoaringBitmap.or(changes.iterator());
-        isSteady = changed.getCardinality() < STEADY_DEVICE_FRACTION * committed.reportingDevices().getCardinality();
+        isSteady = changed.getCardinality()
+                < STEADY_DEVICE_FRACTION * committed.reportingDevices().getCardinality();
         boolean isDue = Math.abs(nowMillis - lastPlanMillis) >= COMMIT_INTERVAL_MILLIS
                 || changed.getCardinality()
                         > PROMPT_DEVICE_FRACTION * committed.reportingDevices().getCardinality()

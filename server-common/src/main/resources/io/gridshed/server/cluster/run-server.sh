@@ -24,6 +24,8 @@ default_options=(
   -XX:+ExitOnOutOfMemoryError
   -Dio.netty.leakDetection.level=disabled
   -XX:MaxRAMPercentage=50
+  # The default is two arenas per core, each of which keeps at least 4 MB.
+  -Dorg.apache.ratis.thirdparty.io.netty.allocator.numDirectArenas=2
   # Above the size of all classes, so that loading them starts no collection.
   -XX:MetaspaceSize=256m
   # Compile the branches that only an event takes, so that the first event does not deoptimize.
