@@ -51,6 +51,7 @@ public final class SessionBenchmark {
             new SessionTable(),
             index -> keys.deriveKey("device-" + index, 1));
     private final ByteWriter output = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+    private final DeviceMessage message = new DeviceMessage();
     private final int[] deviceIndexes;
     private final DeviceSession[] sessions;
     private final byte[][] datagrams;
@@ -90,14 +91,18 @@ public final class SessionBenchmark {
             writeSync(position);
             sessions[position].markEstablished();
         }
-        measureStep("node: open session", this::verifyAtNode, FromDevice.Sync.class);
+        measureStep("node: open session", this::verifyAtNode, DeviceMessage.class);
         measureStep("device: write sync", this::writeSync, Object.class);
-        measureStep("node: verify sync", this::verifyAtNode, FromDevice.Sync.class);
+        measureStep("node: verify sync", this::verifyAtNode, DeviceMessage.class);
+        for (int position = 0; position < sessions.length; position++) {
+            writeSync(position);
+            header.parseDatagram(datagrams[position], 0, lengths[position]);
+            results[position] = ((FromDevice.Sync) node.verifyDatagram(header, header.getDeviceIndex())).handle();
+        }
         measureStep(
                 "node: write sync reply",
                 position -> {
-                    node.writeSyncReply(
-                            ((FromDevice.Sync) results[position]).handle(), deviceIndexes[position], REPLY, output);
+                    node.writeSyncReply((RequestHandle) results[position], deviceIndexes[position], REPLY, output);
                     keepOutput(position);
                 },
                 Object.class);
@@ -117,7 +122,7 @@ public final class SessionBenchmark {
                     keepOutput(position);
                 },
                 Object.class);
-        measureStep("node: verify confirmation", this::verifyAtNode, FromDevice.PushResponse.class);
+        measureStep("node: verify confirmation", this::verifyAtNode, DeviceMessage.class);
     }
 
     private void measureStep(String name, IntConsumer step, Class<?> expectedResult) {
@@ -147,7 +152,8 @@ public final class SessionBenchmark {
 
     private void verifyAtNode(int position) {
         header.parseDatagram(datagrams[position], 0, lengths[position]);
-        results[position] = node.verifyDatagram(header, header.getDeviceIndex());
+        FromDevice.Rejection rejection = node.verifyDatagram(header, header.getDeviceIndex(), message);
+        results[position] = rejection == null ? message : rejection;
     }
 
     private void decodeAtDevice(int position) {
