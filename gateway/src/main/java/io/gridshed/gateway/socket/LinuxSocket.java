@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A socket that moves a batch with one {@code recvmmsg} or {@code sendmmsg}, and allocates nothing once it is bound. */
-final class LinuxSocket implements BatchSocket {
+final class LinuxSocket extends AbstractBatchSocket {
     private static final int SOCK_DGRAM = 2;
     private static final int SOCK_NONBLOCK = 0x800;
     private static final int SOCK_CLOEXEC = 0x80000;
@@ -38,12 +38,8 @@ final class LinuxSocket implements BatchSocket {
     private final long[] pendingDeadlineNanos = new long[BATCH_SIZE];
     private final int[] pendingSegmentCounts = new int[BATCH_SIZE];
     private int descriptor;
-    private int localPort;
-    private int receiveBufferBytes;
     private int pendingCount;
     private int pendingBytes;
-    private long sentCount;
-    private long droppedCount;
 
     private LinuxSocket(int family, @Nullable LocalAddressTable localAddresses, LongSupplier nanoClock)
             throws IOException {
@@ -134,26 +130,6 @@ final class LinuxSocket implements BatchSocket {
         }
         pendingCount = 0;
         pendingBytes = 0;
-    }
-
-    @Override
-    public long getSentCount() {
-        return sentCount;
-    }
-
-    @Override
-    public long getDroppedCount() {
-        return droppedCount;
-    }
-
-    @Override
-    public int getLocalPort() {
-        return localPort;
-    }
-
-    @Override
-    public int getReceiveBufferBytes() {
-        return receiveBufferBytes;
     }
 
     /** The process reuses the descriptor's number, so no later call may name it. */

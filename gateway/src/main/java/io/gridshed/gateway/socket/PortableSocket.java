@@ -13,16 +13,12 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /** One channel for each local address, whose position is the local index. It sends at once. */
-final class PortableSocket implements BatchSocket {
+final class PortableSocket extends AbstractBatchSocket {
     private final List<DatagramChannel> channels = new ArrayList<>();
     private final LongSupplier nanoClock;
     private final ByteBuffer received = ByteBuffer.allocate(MAX_RECEIVED_LENGTH);
     private final PeerAddress sender = new PeerAddress();
-    private int localPort;
-    private int receiveBufferBytes;
     private int lastReadIndex;
-    private long sentCount;
-    private long droppedCount;
 
     private PortableSocket(int localPort, LongSupplier nanoClock) {
         this.localPort = localPort;
@@ -80,26 +76,6 @@ final class PortableSocket implements BatchSocket {
 
     @Override
     public void flushDatagrams() {}
-
-    @Override
-    public long getSentCount() {
-        return sentCount;
-    }
-
-    @Override
-    public long getDroppedCount() {
-        return droppedCount;
-    }
-
-    @Override
-    public int getLocalPort() {
-        return localPort;
-    }
-
-    @Override
-    public int getReceiveBufferBytes() {
-        return receiveBufferBytes;
-    }
 
     @Override
     public void close() {
