@@ -22,7 +22,16 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class OverlapIndex {
     /** What one unfinished event contributes to the counts. */
-    private record Contribution(RegionEvent event, RoaringBitmap waived, RoaringBitmap used, Holdout holdout) {}
+    private record Contribution(RegionEvent event, RoaringBitmap waived, RoaringBitmap used, Holdout holdout) {
+        /** A release, as by an opt-out, changes neither the used devices nor the holdout. */
+        @SuppressWarnings("ReferenceEquality") // The parts of an event are immutable, so identity shows no change.
+        boolean isCurrent(RegionEvent current, RoaringBitmap currentWaived) {
+            return event.selectedDevices() == current.selectedDevices()
+                    && event.design() == current.design()
+                    && event.isRunning() == current.isRunning()
+                    && waived == currentWaived;
+        }
+    }
 
     /**
      * How other events overlap the candidates of one event.
@@ -92,7 +101,6 @@ final class OverlapIndex {
                         emergencyHoldoutCounts.copyCounts(candidates).findPositive()));
     }
 
-    @SuppressWarnings("ReferenceEquality") // Events are immutable, so identity shows that one is unchanged.
     private void indexEvents() {
         long appliedIndex = state.getAppliedIndex();
         if (appliedIndex == indexedLogIndex) {
@@ -110,7 +118,7 @@ final class OverlapIndex {
             Contribution previous = contributionsByEventId.get(event.getEventId());
             if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
                 shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
-                if (previous == null || previous.event() != event || previous.waived() != waived) {
+                if (previous == null || !previous.isCurrent(event, waived)) {
                     var next = new Contribution(event, waived, findUsedDevices(event), findHoldout(event));
                     replaceContribution(previous, next);
                     contributionsByEventId.put(event.getEventId(), next);

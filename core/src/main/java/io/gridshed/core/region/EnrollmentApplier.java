@@ -74,7 +74,8 @@ final class EnrollmentApplier {
         RoaringBitmap leaving = data.findOwnedDevices(release.getDeviceIdsList(), result::addSkippedDeviceIds);
         data.events.releaseFromAllEvents(leaving, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
         Map<Integer, List<Restriction>> restrictionsByDevice = new HashMap<>();
-        for (ActiveRestriction active : data.restrictions.getRestrictions()) {
+        for (ActiveRestriction active :
+                data.restrictions.streamRestrictions(leaving).toList()) {
             Restriction summary = active.getSummary();
             RoaringBitmap.and(active.devices(), leaving)
                     .forEach((int deviceIndex) -> restrictionsByDevice

@@ -29,6 +29,7 @@ final class EventStore {
     private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
     private final Map<Release, RoaringBitmap> stagedReleases = new LinkedHashMap<>();
     private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
+    private volatile ImmutableList<RegionEvent> eventList = ImmutableList.of();
     private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
 
     /** The changes of a batch that release devices for one cause share one record in the history. */
@@ -64,7 +65,7 @@ final class EventStore {
     }
 
     ImmutableList<RegionEvent> getEvents() {
-        return events.values().stream().map(TrackedEvent::event).collect(toImmutableList());
+        return eventList;
     }
 
     ImmutableList<TrackedEvent> getUnfinishedEvents() {
@@ -93,6 +94,7 @@ final class EventStore {
                 .putAll(events)
                 .putAll(stagedEvents)
                 .buildKeepingLast();
+        eventList = events.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         unfinishedEvents = events.values().stream()
                 .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
                 .collect(toImmutableList());

@@ -81,7 +81,7 @@ final class RegionData {
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {
-                data.restrictions.rebuildIndexes();
+                data.restrictions.refreshIndexes();
                 data.events.publishEvents();
                 return data;
             }

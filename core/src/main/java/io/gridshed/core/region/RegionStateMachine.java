@@ -290,8 +290,8 @@ public final class RegionStateMachine implements RegionState {
 
     /** Returns the restrictions that cover a device, without their lists of devices and homes. */
     public ImmutableList<Restriction> findRestrictions(int deviceIndex) {
-        return data.restrictions.getRestrictions().stream()
-                .filter(active -> active.devices().contains(deviceIndex))
+        return data.restrictions
+                .streamRestrictions(RoaringBitmap.bitmapOf(deviceIndex))
                 .map(ActiveRestriction::getSummary)
                 .collect(toImmutableList());
     }

@@ -14,12 +14,15 @@ import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.StoredRestriction;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -45,18 +48,26 @@ final class RestrictionStore {
         }
     }
 
+    private record End(long timeMillis, String restrictionId) {}
+
     private static final RoaringBitmap NO_DEVICES = new RoaringBitmap();
 
     private final Map<String, ActiveRestriction> restrictions = new ConcurrentSkipListMap<>();
     private final Map<Effect, RoaringBitmap> devicesByEffect = new ConcurrentHashMap<>();
     /** What the present entry adds. A batch of opt-outs then copies each published bitmap only once. */
     private final Map<Effect, RoaringBitmap> stagedDevicesByEffect = new HashMap<>();
+    /** What the present entry takes out of a restriction. Another restriction may still cover these devices. */
+    private final Map<Effect, RoaringBitmap> removedDevicesByEffect = new HashMap<>();
+
+    private final RestrictionIndex index = new RestrictionIndex();
+    private final NavigableSet<End> ends =
+            new TreeSet<>(Comparator.comparingLong(End::timeMillis).thenComparing(End::restrictionId));
 
     private final Set<String> removedIds = new LinkedHashSet<>();
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
     private final EventStore events;
-    private boolean areIndexesStale;
+
     private volatile long earliestEndMillis = Long.MAX_VALUE;
 
     RestrictionStore(EventStore events) {
@@ -86,6 +97,13 @@ final class RestrictionStore {
         return Optional.ofNullable(restrictions.get(restrictionId));
     }
 
+    /** Streams the restrictions that cover one of {@code devices}, in the order of their identifiers. */
+    Stream<ActiveRestriction> streamRestrictions(RoaringBitmap devices) {
+        return index.findCandidateIds(devices).stream()
+                .flatMap(id -> findRestriction(id).stream())
+                .filter(active -> RoaringBitmap.intersects(active.devices(), devices));
+    }
+
     /**
      * Adds a restriction, or adds devices and homes to the one with its identifier.
      *
@@ -106,12 +124,7 @@ final class RestrictionStore {
                         previous.restriction().getUnownedDeviceIdsList(), added.getUnownedDeviceIdsList()))
                 .build();
         indexLists(added);
-        restrictions.put(
-                restrictionId, new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)));
-        stagedDevicesByEffect
-                .computeIfAbsent(Effect.fromRestriction(merged), _ -> new RoaringBitmap())
-                .or(addedDevices);
-        earliestEndMillis = Math.min(earliestEndMillis, getEndMillis(merged));
+        putRestriction(new ActiveRestriction(merged, RoaringBitmap.or(previous.devices(), addedDevices)), addedDevices);
         return Optional.of(merged);
     }
 
@@ -136,34 +149,37 @@ final class RestrictionStore {
 
     /** Takes {@code devices}, and the lists of {@code removed}, out of the restriction with its identifier. */
     void narrowRestriction(Restriction removed, RoaringBitmap devices) {
-        restrictions.computeIfPresent(removed.getRestrictionId(), (_, active) -> {
+        findRestriction(removed.getRestrictionId()).ifPresent(active -> {
             Restriction stored = active.restriction();
-            return new ActiveRestriction(
-                    stored.toBuilder()
-                            .clearHomeIds()
-                            .addAllHomeIds(IdLists.subtractIds(stored.getHomeIdsList(), removed.getHomeIdsList()))
-                            .clearUnownedDeviceIds()
-                            .addAllUnownedDeviceIds(
-                                    IdLists.subtractIds(stored.getUnownedDeviceIdsList(), removed.getDeviceIdsList()))
-                            .build(),
-                    RoaringBitmap.andNot(active.devices(), devices));
+            RoaringBitmap remaining = RoaringBitmap.andNot(active.devices(), devices);
+            restrictions.put(
+                    stored.getRestrictionId(),
+                    new ActiveRestriction(
+                            stored.toBuilder()
+                                    .clearHomeIds()
+                                    .addAllHomeIds(
+                                            IdLists.subtractIds(stored.getHomeIdsList(), removed.getHomeIdsList()))
+                                    .clearUnownedDeviceIds()
+                                    .addAllUnownedDeviceIds(IdLists.subtractIds(
+                                            stored.getUnownedDeviceIdsList(), removed.getDeviceIdsList()))
+                                    .build(),
+                            remaining));
+            unindexDevices(active, remaining);
+            unindexLists(stored.getRestrictionId(), removed.getHomeIdsList(), removed.getDeviceIdsList());
         });
-        areIndexesStale = true;
     }
 
     /** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
         removedIds.addAll(restrictionIds);
-        restrictionIds.forEach(restrictions::remove);
-        areIndexesStale = true;
+        restrictionIds.forEach(this::removeRestriction);
     }
 
     /** Drops devices that left the region. Their restrictions travel in their transfer records. */
     void removeDevices(RoaringBitmap removedDevices) {
-        restrictions.replaceAll((_, active) -> RoaringBitmap.intersects(active.devices(), removedDevices)
-                ? new ActiveRestriction(active.restriction(), RoaringBitmap.andNot(active.devices(), removedDevices))
-                : active);
-        areIndexesStale = true;
+        streamRestrictions(removedDevices)
+                .toList()
+                .forEach(active -> narrowRestriction(active.getSummary(), removedDevices));
     }
 
     boolean isEndDue(long timeMillis) {
@@ -172,8 +188,10 @@ final class RestrictionStore {
 
     void removeEndedRestrictions(long timeMillis) {
         if (isEndDue(timeMillis)) {
-            restrictions.values().removeIf(active -> getEndMillis(active.restriction()) <= timeMillis);
-            rebuildIndexes();
+            while (!ends.isEmpty() && ends.first().timeMillis() <= timeMillis) {
+                removeRestriction(ends.first().restrictionId());
+            }
+            refreshIndexes();
         }
     }
 
@@ -195,39 +213,68 @@ final class RestrictionStore {
         removedIds.add(restrictionId);
     }
 
-    /** Call {@link #rebuildIndexes} after the last one. */
+    /** Call {@link #refreshIndexes} after the last one. */
     void restoreRestriction(StoredRestriction stored) {
-        restrictions.put(
-                stored.getRestriction().getRestrictionId(),
-                new ActiveRestriction(stored.getRestriction(), Bitmaps.decodeBitmap(stored.getDevices())));
+        RoaringBitmap devices = Bitmaps.decodeBitmap(stored.getDevices());
+        indexLists(stored.getRestriction());
+        putRestriction(new ActiveRestriction(stored.getRestriction(), devices), devices);
     }
 
     /** Call this after each entry. Until then, the indexes include what the entry has removed, and lack the devices that it has added. */
     void refreshIndexes() {
-        if (areIndexesStale) {
-            rebuildIndexes();
+        for (Effect effect : Sets.union(stagedDevicesByEffect.keySet(), removedDevicesByEffect.keySet())) {
+            RoaringBitmap devices = RoaringBitmap.or(
+                    devicesByEffect.getOrDefault(effect, NO_DEVICES),
+                    stagedDevicesByEffect.getOrDefault(effect, NO_DEVICES));
+            RoaringBitmap removed = removedDevicesByEffect.get(effect);
+            if (removed != null) {
+                devices.andNot(removed);
+                streamRestrictions(removed)
+                        .filter(active ->
+                                Effect.fromRestriction(active.restriction()).equals(effect))
+                        .forEach(active -> devices.or(RoaringBitmap.and(active.devices(), removed)));
+            }
+            devicesByEffect.compute(effect, (_, _) -> devices.isEmpty() ? null : devices);
         }
-        stagedDevicesByEffect.forEach((effect, staged) -> devicesByEffect.put(
-                effect, RoaringBitmap.or(devicesByEffect.getOrDefault(effect, NO_DEVICES), staged)));
         stagedDevicesByEffect.clear();
+        removedDevicesByEffect.clear();
+        earliestEndMillis = ends.isEmpty() ? Long.MAX_VALUE : ends.first().timeMillis();
     }
 
-    void rebuildIndexes() {
-        areIndexesStale = false;
-        stagedDevicesByEffect.clear();
-        idsByHome.clear();
-        idsByUnownedDevice.clear();
-        Map<Effect, RoaringBitmap> rebuilt = new HashMap<>();
-        long endMillis = Long.MAX_VALUE;
-        for (ActiveRestriction active : restrictions.values()) {
-            rebuilt.computeIfAbsent(Effect.fromRestriction(active.restriction()), _ -> new RoaringBitmap())
-                    .or(active.devices());
-            endMillis = Math.min(endMillis, getEndMillis(active.restriction()));
-            indexLists(active.restriction());
+    private void putRestriction(ActiveRestriction active, RoaringBitmap addedDevices) {
+        Restriction restriction = active.restriction();
+        ActiveRestriction previous = restrictions.put(restriction.getRestrictionId(), active);
+        index.replaceDevices(
+                restriction.getRestrictionId(), previous == null ? NO_DEVICES : previous.devices(), active.devices());
+        stagedDevicesByEffect
+                .computeIfAbsent(Effect.fromRestriction(restriction), _ -> new RoaringBitmap())
+                .or(addedDevices);
+        if (restriction.getEndMillis() != 0) {
+            ends.add(new End(restriction.getEndMillis(), restriction.getRestrictionId()));
+            earliestEndMillis = ends.first().timeMillis();
         }
-        devicesByEffect.putAll(rebuilt);
-        devicesByEffect.keySet().retainAll(rebuilt.keySet());
-        earliestEndMillis = endMillis;
+    }
+
+    private void removeRestriction(String restrictionId) {
+        ActiveRestriction active = restrictions.remove(restrictionId);
+        if (active != null) {
+            Restriction restriction = active.restriction();
+            ends.remove(new End(restriction.getEndMillis(), restrictionId));
+            unindexDevices(active, NO_DEVICES);
+            unindexLists(restrictionId, restriction.getHomeIdsList(), restriction.getUnownedDeviceIdsList());
+        }
+    }
+
+    private void unindexDevices(ActiveRestriction previous, RoaringBitmap remaining) {
+        index.replaceDevices(previous.restriction().getRestrictionId(), previous.devices(), remaining);
+        removedDevicesByEffect
+                .computeIfAbsent(Effect.fromRestriction(previous.restriction()), _ -> new RoaringBitmap())
+                .or(RoaringBitmap.andNot(previous.devices(), remaining));
+    }
+
+    private void unindexLists(String restrictionId, List<String> homeIds, List<String> unownedDeviceIds) {
+        homeIds.forEach(homeId -> idsByHome.remove(homeId, restrictionId));
+        unownedDeviceIds.forEach(deviceId -> idsByUnownedDevice.remove(deviceId, restrictionId));
     }
 
     private void indexLists(Restriction restriction) {
@@ -235,9 +282,5 @@ final class RestrictionStore {
         restriction
                 .getUnownedDeviceIdsList()
                 .forEach(deviceId -> idsByUnownedDevice.put(deviceId, restriction.getRestrictionId()));
-    }
-
-    private static long getEndMillis(Restriction restriction) {
-        return restriction.getEndMillis() == 0 ? Long.MAX_VALUE : restriction.getEndMillis();
     }
 }

@@ -66,7 +66,9 @@ record TrackedEvent(
                 event.design(),
                 event.controllerState(),
                 assigned,
-                RoaringBitmap.or(event.selectedDevices(), change.addedDevices())));
+                change.addedDevices().isEmpty()
+                        ? event.selectedDevices()
+                        : RoaringBitmap.or(event.selectedDevices(), change.addedDevices())));
     }
 
     TrackedEvent withRound(EventRound round, EventDesign design, ControllerState controllerState) {
