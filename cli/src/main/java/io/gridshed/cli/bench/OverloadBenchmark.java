@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ final class OverloadBenchmark {
     private static final double FEEDER_EVENT_MW_PER_DEVICE = 60e-6;
     private static final double MIN_ONLINE_FRACTION = 0.98;
     private static final int CONCURRENT_REQUEST_COUNT = 16;
+    private static final double PROGRESS_LINES_PER_SECOND = 0.2;
+    private static final Duration FEEDER_REQUESTS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(15);
     /** Covers a survey and a round of every event, and lets queues reach their steady length. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
@@ -72,7 +75,7 @@ final class OverloadBenchmark {
         OverloadReport.Phase quiet = runPhase("Quiet", probes);
 
         progress.accept("Creating " + feeders.getFeeders().size() + " feeder events");
-        List<String> failures = new ArrayList<>(sendFeederRequests(this::createFeederEvent));
+        List<String> failures = new ArrayList<>(sendFeederRequests("events", this::createFeederEvent));
         var load = new OperatorLoad(
                 directory, population, feeders, this::getEventId, options, workDirectory.resolve("import.csv"));
         OverloadReport.Phase loaded;
@@ -82,13 +85,15 @@ final class OverloadBenchmark {
             progress.accept("Cancelling the feeder events, and requesting their results");
             publication.start();
             Probes.checkCommitted(center.cancelAllEvents(UUID.randomUUID().toString(), CancelRequest.IMMEDIATE));
-            failures.addAll(sendFeederRequests(feeder -> new ResultsClient(center).requestVersion(getEventId(feeder))));
+            failures.addAll(sendFeederRequests(
+                    "results", feeder -> new ResultsClient(center).requestVersion(getEventId(feeder))));
             publication.stop();
         }
         return new OverloadReport(
                 directory.readConfig().getNodeIds(),
                 quiet,
                 loaded,
+                NodeUsage.measureNodes(directory),
                 load.listSummaries(),
                 feeders.getFeeders().size(),
                 publication.elapsed(),
@@ -101,7 +106,7 @@ final class OverloadBenchmark {
                 * IntStream.range(0, population.getDeviceCount())
                         .filter(device -> !population.isPermanentlyOffline(device))
                         .count());
-        RateLimiter progressLimiter = RateLimiter.create(0.2);
+        RateLimiter progressLimiter = RateLimiter.create(PROGRESS_LINES_PER_SECOND);
         boolean isOnline = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
             int onlineCount = center.getHealth().regions().stream()
                     .mapToInt(region -> Objects.requireNonNullElse(region.onlineCount(), 0))
@@ -151,17 +156,30 @@ final class OverloadBenchmark {
     }
 
     /** Sends one request per hot feeder, and describes those that failed. */
-    private List<String> sendFeederRequests(FeederRequest request) {
+    private List<String> sendFeederRequests(String name, FeederRequest request) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        var answeredCount = new AtomicInteger();
+        RateLimiter progressLimiter = RateLimiter.create(PROGRESS_LINES_PER_SECOND);
         return feeders.getFeeders().stream()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, feeder -> {
                     try {
+                        if (stopwatch.elapsed().compareTo(FEEDER_REQUESTS_TIMEOUT) > 0) {
+                            return Optional.of("The feeder " + name + " were unfinished after "
+                                    + FEEDER_REQUESTS_TIMEOUT.toSeconds() + " s");
+                        }
                         request.sendRequest(feeder);
+                        int count = answeredCount.incrementAndGet();
+                        if (progressLimiter.tryAcquire()) {
+                            progress.accept("%d feeder %s after %d s"
+                                    .formatted(count, name, stopwatch.elapsed().toSeconds()));
+                        }
                         return Optional.<String>empty();
                     } catch (IOException | ProblemException e) {
                         return Optional.of("event_id=" + getEventId(feeder) + ": " + e.getMessage());
                     }
                 }))
                 .flatMap(Optional::stream)
+                .distinct()
                 .toList();
     }
 

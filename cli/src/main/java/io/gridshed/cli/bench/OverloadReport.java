@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * The figures of {@code bench overload}.
  *
  * @param publicationTime from the cancel of the feeder events until each request for a result was answered
+ * @param finalUsageByNodeId after the results
  */
 record OverloadReport(
         List<String> nodeIds,
         Phase quiet,
         Phase loaded,
+        Map<String, NodeUsage> finalUsageByNodeId,
         List<RequestStream.Summary> streams,
         int feederEventCount,
         Duration publicationTime,
@@ -39,7 +41,7 @@ record OverloadReport(
         failures.addAll(loaded.samples().failures());
         for (String nodeId : nodeIds) {
             NodeUsage before = quiet.usageByNodeId().get(nodeId);
-            NodeUsage after = loaded.usageByNodeId().get(nodeId);
+            NodeUsage after = finalUsageByNodeId.get(nodeId);
             if (before == null || after == null || before.startSeconds() != after.startSeconds()) {
                 failures.add("node=" + nodeId + " has restarted or does not answer");
             }
@@ -87,23 +89,27 @@ record OverloadReport(
     private TextTable createNodeTable() {
         var table = new TextTable(List.of(
                 "node",
-                "quiet_heap_mb",
-                "loaded_heap_mb",
-                "quiet_files",
+                "loaded_cores",
+                "quiet_old_heap_mb",
+                "loaded_old_heap_mb",
+                "quiet_resident_mb",
+                "loaded_resident_mb",
+                "max_pause_s",
                 "loaded_files",
-                "quiet_log_bytes",
-                "loaded_log_bytes"));
+                "added_log_lines"));
         quiet.usageByNodeId().forEach((nodeId, before) -> {
             NodeUsage after = loaded.usageByNodeId().get(nodeId);
             if (after != null) {
                 table.addRow(
                         nodeId,
-                        Math.round(before.heapBytes() / 1e6),
-                        Math.round(after.heapBytes() / 1e6),
-                        Math.round(before.openFileCount()),
+                        (after.cpuSeconds() - before.cpuSeconds()) / (after.uptimeSeconds() - before.uptimeSeconds()),
+                        Math.round(before.oldHeapBytes() / 1e6),
+                        Math.round(after.oldHeapBytes() / 1e6),
+                        Math.round(before.residentBytes() / 1e6),
+                        Math.round(after.residentBytes() / 1e6),
+                        after.maxPauseSeconds(),
                         Math.round(after.openFileCount()),
-                        before.logBytes(),
-                        after.logBytes());
+                        Math.round(after.logLineCount() - before.logLineCount()));
             }
         });
         return table;

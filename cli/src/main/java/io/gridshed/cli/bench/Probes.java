@@ -2,6 +2,7 @@ package io.gridshed.cli.bench;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.io.Closer;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -154,37 +156,54 @@ final class Probes {
         samples.addSample("medical exemption's response", startNanos, responseNanos);
     }
 
-    /** Measures the time until the last node of the cluster rejects the token. */
+    /** Measures the time until the last node of the cluster rejects the token, on an open connection and on a new one. */
     private void timeRevocation(Samples samples) throws IOException, InterruptedException, ExecutionException {
         TokenDetails token =
                 center.issueToken(UUID.randomUUID().toString(), new TokenRequest("benchmark", Role.METRICS, null));
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Long>> rejections = config.nodes().stream()
-                    .map(node -> executor.submit(() -> awaitRejection(node, token)))
-                    .toList();
+        // Virtual threads would wait behind those of the load.
+        try (Closer clients = Closer.create();
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            ListMultimap<String, Callable<Long>> polls = LinkedListMultimap.create();
+            for (NodeConfig node : config.nodes()) {
+                OperatorClient connected = createClient(node, token, clients);
+                if (isRejected(connected)) {
+                    throw new IOException("node=" + node.id() + " rejects a valid token");
+                }
+                OperatorClient unconnected = createClient(node, token, clients);
+                polls.put("token rejected, open connections", () -> awaitRejection(node, connected));
+                polls.put("token rejected, new connections", () -> awaitRejection(node, unconnected));
+            }
             long startNanos = System.nanoTime();
+            ListMultimap<String, Future<Long>> rejections = LinkedListMultimap.create();
+            polls.forEach((name, poll) -> rejections.put(name, executor.submit(poll)));
             checkCommitted(center.sendChange(
                     UUID.randomUUID().toString(),
                     ApiRequest.createRequest("DELETE", "/v1/tokens/{}", token.tokenId())));
-            long lastNanos = startNanos;
-            for (Future<Long> rejection : rejections) {
-                lastNanos = Math.max(lastNanos, rejection.get());
+            for (String name : rejections.keySet()) {
+                long lastNanos = startNanos;
+                for (Future<Long> rejection : rejections.get(name)) {
+                    lastNanos = Math.max(lastNanos, rejection.get());
+                }
+                samples.addSample(name, startNanos, lastNanos);
             }
-            samples.addSample("token rejected by every node", startNanos, lastNanos);
         }
     }
 
-    private long awaitRejection(NodeConfig node, TokenDetails token) throws IOException {
-        try (var client = new OperatorClient(
+    private OperatorClient createClient(NodeConfig node, TokenDetails token, Closer closer) {
+        var client = new OperatorClient(
                 List.of(node.getOperatorUri()),
                 directory.getSecrets().getAuthorityCertificateFile(),
                 Objects.requireNonNull(token.token()),
-                Duration.ZERO)) {
-            if (!Polling.waitUntil(TIMEOUT, () -> isRejected(client))) {
-                throw new IOException("node=" + node.id() + " still accepts a revoked token");
-            }
-            return System.nanoTime();
+                Duration.ZERO);
+        closer.register(client::close);
+        return client;
+    }
+
+    private static long awaitRejection(NodeConfig node, OperatorClient client) throws IOException {
+        if (!Polling.waitUntil(TIMEOUT, () -> isRejected(client))) {
+            throw new IOException("node=" + node.id() + " has not rejected a revoked token");
         }
+        return System.nanoTime();
     }
 
     private static boolean isRejected(OperatorClient client) {

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One node's metrics in the Prometheus text format. */
 public record MetricsPage(String text) {
@@ -21,10 +22,17 @@ public record MetricsPage(String text) {
 
     /** Returns the sum of the series whose lines start with {@code prefix}, if there are any. */
     public Optional<Double> findSum(String prefix) {
+        return streamValues(prefix).reduce(Double::sum);
+    }
+
+    public Optional<Double> findMaximum(String prefix) {
+        return streamValues(prefix).reduce(Double::max);
+    }
+
+    private Stream<Double> streamValues(String prefix) {
         return text.lines()
                 .filter(line -> line.startsWith(prefix))
-                .map(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-                .reduce(Double::sum);
+                .map(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)));
     }
 
     public double getSum(String prefix) {
