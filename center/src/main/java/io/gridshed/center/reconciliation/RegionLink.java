@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,10 @@ public final class RegionLink {
     /** Status calls are a second apart, so a longer gap between answers is an interruption. */
     private static final Duration MAX_CONTACT_GAP = Duration.ofSeconds(3);
 
+    /** With more status reads in flight, a slow answer is likely to mean overload, which early hedges would add to. */
+    private static final int MAX_EARLY_HEDGED_READ_COUNT = 8;
+
+    private final AtomicInteger runningReadCount = new AtomicInteger();
     private final String region;
     private final SiteCaller client;
     private final TimeSource timeSource;
@@ -133,11 +138,11 @@ public final class RegionLink {
                 .setEventId(eventId)
                 .setAfterRoundNumber(afterRound)
                 .build();
-        return queryRegion(EVENT_STATUS_HEDGE_DELAY, stub -> stub.getEventStatus(request));
+        return readStatus(EVENT_STATUS_HEDGE_DELAY, stub -> stub.getEventStatus(request));
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
-        return queryRegion(
+        return readStatus(
                 DEVICE_STATUS_HEDGE_DELAY,
                 stub -> stub.getDeviceStatus(GetDeviceStatusRequest.newBuilder()
                         .setDeviceId(deviceId)
@@ -210,6 +215,13 @@ public final class RegionLink {
 
     private static RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
         return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
+    }
+
+    private <R> CompletableFuture<R> readStatus(
+            Duration earlyHedgeDelay, Function<RegionControlServiceBlockingStub, R> request) {
+        boolean isBusy = runningReadCount.incrementAndGet() > MAX_EARLY_HEDGED_READ_COUNT;
+        return queryRegion(isBusy ? HEDGE_DELAY : earlyHedgeDelay, request)
+                .whenComplete((_, _) -> runningReadCount.decrementAndGet());
     }
 
     /** Fails with RESOURCE_EXHAUSTED if the region sheds the call, or lets it time out while it answers status calls. */

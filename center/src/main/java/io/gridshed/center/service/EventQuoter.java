@@ -59,6 +59,7 @@ public final class EventQuoter {
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
+    private final HomeSizeCache homeSizes;
 
     /** The regions that hold devices in an event's scope or, if there are none, the reason. */
     private record ScopeResolution(Set<String> regions, Optional<String> error) {}
@@ -68,6 +69,9 @@ public final class EventQuoter {
         this.settings = settings;
         this.replica = replica;
         this.links = links;
+        homeSizes = new HomeSizeCache(
+                replica.getTimeSource()::getMonotonicNanos,
+                (region, scope) -> replica.readState(CenterState::getDirectory).measureHomeSizes(region, scope));
     }
 
     /** Sets {@code operation} to the creation of the event or, if its scope or times are wrong, to a refusal. */
@@ -285,7 +289,6 @@ public final class EventQuoter {
                 quote.getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
-                replica.readState(CenterState::getDirectory)
-                        .estimateHomeCount(region, scope, quote.getCandidateCount(), deviceCount));
+                homeSizes.getSizes(region, scope).estimateHomes(quote.getCandidateCount(), deviceCount));
     }
 }

@@ -178,7 +178,7 @@ final class ApiTransport implements AutoCloseable {
     private static Problem readProblem(HttpResponse<InputStream> response) throws IOException {
         try (InputStream body = response.body()) {
             if (response.headers().firstValue("Content-Type").orElse("").startsWith(Problem.MEDIA_TYPE)) {
-                return Mappers.JSON.readValue(body, Problem.class);
+                return Mappers.JSON.readValue(body.readAllBytes(), Problem.class);
             }
             String detail = "%s answered with HTTP status %d".formatted(response.uri(), response.statusCode());
             return new Problem("about:blank", "HTTP error", response.statusCode(), detail, null, null, null);

@@ -274,7 +274,8 @@ public final class OperatorClient implements AutoCloseable {
     @SuppressWarnings("TypeParameterUnusedInFormals") // The callers tie T to responseType.
     private <T> T readJson(ApiRequest request, Type responseType) {
         try (InputStream body = openResponse(request)) {
-            return READER.forType(Mappers.JSON.constructType(responseType)).readValue(body);
+            // Closing a response before its end would close the connection, and cost the node another TLS handshake.
+            return READER.forType(Mappers.JSON.constructType(responseType)).readValue(body.readAllBytes());
         } catch (IOException e) {
             throw ProblemType.OUTCOME_UNKNOWN.createException(
                     "Cannot read the response to %s %s: %s".formatted(request.method(), request.target(), e));

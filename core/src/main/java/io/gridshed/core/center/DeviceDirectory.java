@@ -9,7 +9,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
-import io.gridshed.core.device.HomeCounts;
+import io.gridshed.core.device.HomeSizes;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -135,15 +135,15 @@ public final class DeviceDirectory {
                         .toList());
     }
 
-    /** Applies {@link HomeCounts#estimateHomes} to the region's devices in {@code scope}. */
-    public long estimateHomeCount(String region, EventScope scope, long candidateCount, long deviceCount) {
+    /** Visits each of the region's devices in {@code scope}. */
+    public HomeSizes measureHomeSizes(String region, EventScope scope) {
         RoaringBitmap devices = findScopeDevices(region, scope);
         if (scope.getDeviceTypesCount() > 0) {
             devices = Bitmaps.filterBitmap(
                     devices,
                     index -> scope.getDeviceTypesList().contains(table.getValue(DeviceField.DEVICE_TYPE, index)));
         }
-        return HomeCounts.estimateHomes(table, devices, candidateCount, deviceCount);
+        return new HomeSizes(table, devices);
     }
 
     private RoaringBitmap findScopeDevices(String region, EventScope scope) {

@@ -1,44 +1,40 @@
 package io.gridshed.core.device;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Counts the homes of a set of devices. A device without a {@code home_id} counts as a home of its own. */
 public final class HomeCounts {
+    /** Homes are scattered, so a bit set for fewer devices would be mostly empty, and 200 kB in a large region. */
+    private static final int MAX_HASHED_DEVICE_COUNT = 4096;
+
     private HomeCounts() {}
 
     /** Returns the number of distinct homes of {@code devices}. */
     public static int countHomes(DeviceTable table, RoaringBitmap devices) {
-        var homes = new BitSet();
-        int unnamedHomeCount = 0;
+        IntPredicate addHome = devices.cardinalityExceeds(MAX_HASHED_DEVICE_COUNT)
+                ? createBitSetAdder()
+                : new IntOpenHashSet(devices.getCardinality())::add;
+        int homeCount = 0;
         for (IntIterator iterator = devices.getIntIterator(); iterator.hasNext(); ) {
             int home = table.getValue(DeviceField.HOME, iterator.next());
-            if (home == 0) {
-                unnamedHomeCount++;
-            } else {
-                homes.set(home);
+            if (home == 0 || addHome.test(home)) {
+                homeCount++;
             }
         }
-        return homes.cardinality() + unnamedHomeCount;
+        return homeCount;
     }
 
-    /**
-     * Returns the expected number of distinct homes among {@code sampleCount} devices, drawn uniformly from
-     * {@code candidateCount} of {@code devices}. The candidates are taken to be whole homes, since a home has one link.
-     */
-    public static long estimateHomes(DeviceTable table, RoaringBitmap devices, long candidateCount, long sampleCount) {
-        double fraction = Math.min(1, sampleCount / Math.max(1.0, (double) candidateCount));
-        var coveredProbabilities = new IntColumn();
-        double homeCount = 0;
-        for (IntIterator iterator = devices.getIntIterator(); iterator.hasNext(); ) {
-            int home = table.getValue(DeviceField.HOME, iterator.next());
-            // A device adds its home if it is drawn and no earlier device of that home was.
-            float covered = home == 0 ? 0 : Float.intBitsToFloat(coveredProbabilities.getValue(home));
-            double added = fraction * (1 - covered);
-            coveredProbabilities.setValue(home, Float.floatToRawIntBits((float) (covered + added)));
-            homeCount += added;
-        }
-        return Math.round(homeCount * candidateCount / Math.max(1, devices.getCardinality()));
+    /** Returns a function that adds a value to a new set, and returns whether it was absent. */
+    private static IntPredicate createBitSetAdder() {
+        var values = new BitSet();
+        return value -> {
+            boolean isAbsent = !values.get(value);
+            values.set(value);
+            return isAbsent;
+        };
     }
 }

@@ -28,8 +28,8 @@ class HomeCountsTest {
     @ParameterizedTest
     @CsvSource({"0, 0, 0", "300, 0, 0", "300, 150, 125", "300, 300, 200", "60, 30, 25"})
     void estimatesTheHomesOfAUniformSample(long candidateCount, long sampleCount, long expectedHomeCount) {
-        assertThat(HomeCounts.estimateHomes(
-                        createTable(), RoaringBitmap.bitmapOfRange(0, 300), candidateCount, sampleCount))
+        assertThat(new HomeSizes(createTable(), RoaringBitmap.bitmapOfRange(0, 300))
+                        .estimateHomes(candidateCount, sampleCount))
                 .isEqualTo(expectedHomeCount);
     }
 }

@@ -47,8 +47,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private final StatusReader statusReader;
     private final CapacityQuoter quoter;
     private final RandomGenerator random;
-    private final ScanLimit previews = new ScanLimit("previews", 8);
-    private final ScanLimit eventReads = new ScanLimit("event reads", 256);
+    private final ScanLimit previews = new ScanLimit("previews", 1, 8);
+    /** A read of a small event mostly waits for the other nodes. */
+    private final ScanLimit eventReads = new ScanLimit("event reads", 4, 256);
 
     public RegionControlRpcService(
             ControlLog control, StatusReader statusReader, CapacityQuoter quoter, RandomGenerator random) {

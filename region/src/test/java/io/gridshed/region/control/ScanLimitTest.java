@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ScanLimitTest {
     @Test
     void queuesTheSecondScanAndShedsTheThird() throws InterruptedException {
-        var limit = new ScanLimit("previews", 1);
+        var limit = new ScanLimit("previews", 1, 1);
         var scanCount = new AtomicInteger();
         Thread queued = Thread.ofVirtual().unstarted(() -> limit.runScan(scanCount::incrementAndGet));
 

@@ -43,6 +43,10 @@ final class HttpConnections implements Connection.Listener {
         budget.removeConnection(connection.getEndPoint());
     }
 
+    void startHandshake(EndPoint endPoint) {
+        budget.markHandshaking(endPoint);
+    }
+
     /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
     void startRequest(Context exchange, Route route) {
         if (!budget.tryActivate(

@@ -127,7 +127,7 @@ public final class HttpServer implements AutoCloseable {
             Supplier<ConnectionBudget.Limits> connectionLimits) {
         var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
-        var admission = new RequestAdmission();
+        var admission = new RequestAdmission(RunQueue::isCongested);
         List<Route> guardedRoutes = routes.stream()
                 .map(route -> requireCaughtUp(admission.limitRoute(route), logs))
                 .toList();
@@ -186,8 +186,7 @@ public final class HttpServer implements AutoCloseable {
         config.jetty.addConnector((server, http) -> {
             // The node has one certificate, and the client checks its names.
             http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
-            var tlsFactory = new TlsConnectionFactory(tls);
-            tlsFactory.addBean(connections);
+            var tlsFactory = new TlsConnectionFactory(tls, connections);
             var connector = new ServerConnector(server, 1, 1, tlsFactory, new HttpConnectionFactory(http));
             connector.setHost(address.getHostString());
             connector.setPort(address.getPort());

@@ -6,18 +6,28 @@ import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.ProblemType;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the previews, reads and exports that one node runs at once, so that they leave threads, connections and CPU time
  * for changes. Changes, health checks and metrics are never queued here.
+ *
+ * <p>While the node lacks CPU time, a sixteenth of each limit applies, and nothing waits.
  */
 final class RequestAdmission {
     private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final int CONGESTED_LIMIT_DIVISOR = 16;
+
+    private final BooleanSupplier isCongested;
     private final Limit previews = new Limit("previews", 2, 32);
     private final Limit reads = new Limit("reads", 128, 128);
     private final Limit exports = new Limit("exports", 16, 32);
+
+    RequestAdmission(BooleanSupplier isCongested) {
+        this.isCongested = isCongested;
+    }
 
     /** Returns {@code route} with a handler that waits for its turn, or fails with status 429. */
     Route limitRoute(Route route) {
@@ -41,7 +51,7 @@ final class RequestAdmission {
                 : reads;
     }
 
-    private static final class Limit {
+    private final class Limit {
         private final String name;
         private final int maxRunningCount;
         private final int maxQueuedCount;
@@ -56,6 +66,11 @@ final class RequestAdmission {
 
         Route.Handler wrapHandler(Route.Handler handler) {
             return (request, output) -> {
+                int runningCount = maxRunningCount - permits.availablePermits();
+                if (runningCount * CONGESTED_LIMIT_DIVISOR >= maxRunningCount && isCongested.getAsBoolean()) {
+                    throw ProblemType.OVERLOADED.createException(
+                            "This node has no CPU time for more " + name + ". Retry in a second.");
+                }
                 if (permits.getQueueLength() >= maxQueuedCount
                         || !Uninterruptibles.tryAcquireUninterruptibly(permits, QUEUE_TIMEOUT)) {
                     throw ProblemType.OVERLOADED.createException(

@@ -22,8 +22,12 @@ final class TlsConnectionFactory extends SslConnectionFactory {
     private final LifoSemaphore handshakePermits =
             new LifoSemaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
-    TlsConnectionFactory(SslContextFactory.Server tls) {
+    private final HttpConnections connections;
+
+    TlsConnectionFactory(SslContextFactory.Server tls, HttpConnections connections) {
         super(tls, "http/1.1");
+        this.connections = connections;
+        addBean(connections);
     }
 
     @Override
@@ -40,6 +44,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
                     super.onFillable();
                     return;
                 }
+                connections.startHandshake(endPoint);
                 if (!handshakePermits.tryAcquirePermit(QUEUE_TIMEOUT)) {
                     endPoint.close();
                     return;

@@ -1,5 +1,6 @@
 package io.gridshed.server.node;
 
+import com.google.common.base.Suppliers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
  *
  * <p>A new connection is never refused: it evicts the oldest one that has not authenticated. Those have a small budget
  * of their own, and borrow what authenticated ones leave unused, so that handshakes in a reconnect storm do not evict
- * each other. Thread-safe.
+ * each other. Silent connections leave half of it to those that have begun their handshake. Thread-safe.
  */
 public final class ConnectionBudget<C> {
     private static final int MIN_RESERVED_FILE_COUNT = 512;
@@ -26,11 +27,19 @@ public final class ConnectionBudget<C> {
     private static final UnixOperatingSystemMXBean SYSTEM =
             (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
+    /** Every request needs the limit, and reading it is a system call. */
+    private static final Supplier<Long> OPEN_FILE_LIMIT =
+            Suppliers.memoizeWithExpiration(SYSTEM::getMaxFileDescriptorCount, Duration.ofMillis(10));
+
     private final Supplier<Limits> limitsSupplier;
     private final Duration loginTimeout;
     private final LongSupplier monotonicNanos;
     private final Consumer<C> closer;
     private final SequencedMap<C, Long> pendingSinceNanos = new LinkedHashMap<>();
+    /** The pending connections that have sent nothing, and the others. */
+    private final SequencedSet<C> silentConnections = new LinkedHashSet<>();
+
+    private final SequencedSet<C> handshakingConnections = new LinkedHashSet<>();
     private final SequencedSet<C> idleConnections = new LinkedHashSet<>();
     private final SequencedSet<C> activeConnections = new LinkedHashSet<>();
 
@@ -65,17 +74,25 @@ public final class ConnectionBudget<C> {
         this.closer = closer;
     }
 
-    /** Returns this process's present limit, which an administrator can change while it runs. */
+    /** Returns this process's limit as of at most 10 ms ago. An administrator can change it while the process runs. */
     public static int readOpenFileLimit() {
 
-        return (int) Math.min(SYSTEM.getMaxFileDescriptorCount(), Integer.MAX_VALUE);
+        return (int) Math.min(OPEN_FILE_LIMIT.get(), Integer.MAX_VALUE);
     }
 
     public void addConnection(C connection) {
         synchronized (this) {
             pendingSinceNanos.put(connection, monotonicNanos.getAsLong());
+            silentConnections.add(connection);
         }
         closeExcessConnections();
+    }
+
+    /** Records that {@code connection} has sent its first bytes. */
+    public synchronized void markHandshaking(C connection) {
+        if (silentConnections.remove(connection)) {
+            handshakingConnections.add(connection);
+        }
     }
 
     /**
@@ -88,15 +105,9 @@ public final class ConnectionBudget<C> {
     }
 
     /** As {@link #tryActivate(Object)}, but only while less than {@code budgetFraction} of the budget is in use. */
-    public boolean tryActivate(C connection, double budgetFraction) {
-        // Reading the limits is a system call, which must not hold the lock that every request takes.
-        return tryActivateBelow(
-                connection, budgetFraction * limitsSupplier.get().authenticatedCount());
-    }
-
-    private synchronized boolean tryActivateBelow(C connection, double maxActiveCount) {
-        if (activeConnections.size() >= maxActiveCount
-                || (pendingSinceNanos.remove(connection) == null && !idleConnections.remove(connection))) {
+    public synchronized boolean tryActivate(C connection, double budgetFraction) {
+        if (activeConnections.size() >= budgetFraction * limitsSupplier.get().authenticatedCount()
+                || (!removePending(connection) && !idleConnections.remove(connection))) {
             return false;
         }
         activeConnections.add(connection);
@@ -111,7 +122,7 @@ public final class ConnectionBudget<C> {
     }
 
     public synchronized void removeConnection(C connection) {
-        pendingSinceNanos.remove(connection);
+        removePending(connection);
         idleConnections.remove(connection);
         activeConnections.remove(connection);
     }
@@ -133,10 +144,23 @@ public final class ConnectionBudget<C> {
         }
         long nowNanos = monotonicNanos.getAsLong();
         while (!pendingSinceNanos.isEmpty()
-                && (getConnectionCount() > limits.pendingCount() + limits.authenticatedCount()
-                        || nowNanos - pendingSinceNanos.firstEntry().getValue() >= loginTimeout.toNanos())) {
-            excess.add(pendingSinceNanos.sequencedKeySet().removeFirst());
+                && nowNanos - pendingSinceNanos.firstEntry().getValue() >= loginTimeout.toNanos()) {
+            excess.add(pendingSinceNanos.firstEntry().getKey());
+            removePending(excess.getLast());
+        }
+        while (getConnectionCount() > limits.pendingCount() + limits.authenticatedCount()) {
+            excess.add((silentConnections.size() > handshakingConnections.size()
+                            ? silentConnections
+                            : handshakingConnections)
+                    .getFirst());
+            removePending(excess.getLast());
         }
         return excess;
+    }
+
+    private boolean removePending(C connection) {
+        silentConnections.remove(connection);
+        handshakingConnections.remove(connection);
+        return pendingSinceNanos.remove(connection) != null;
     }
 }

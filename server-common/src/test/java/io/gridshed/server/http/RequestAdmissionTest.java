@@ -11,7 +11,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class RequestAdmissionTest {
-    private final RequestAdmission admission = new RequestAdmission();
+    private boolean isCongested;
+    private final RequestAdmission admission = new RequestAdmission(() -> isCongested);
     private final ByteArrayOutputStream responses = new ByteArrayOutputStream();
 
     @Test
@@ -32,6 +33,22 @@ class RequestAdmissionTest {
         sendRequest("POST", Permission.PREVIEW_EVENTS, respond);
 
         assertThat(responses.size()).isEqualTo(3);
+    }
+
+    @Test
+    void runsOnlyOnePreviewWhileCongested() throws IOException {
+        isCongested = true;
+        Route.Handler respond = (_, output) -> output.write(1);
+
+        sendRequest("POST", Permission.PREVIEW_EVENTS, (_, _) -> {
+            assertThatExceptionOfType(ProblemException.class)
+                    .isThrownBy(() -> sendRequest("POST", Permission.PREVIEW_EVENTS, respond))
+                    .matches(failure -> failure.getProblem().status() == 429);
+            sendRequest("POST", Permission.DISPATCH_EVENTS, respond);
+            sendRequest("GET", Permission.READ_EVENTS, respond);
+        });
+
+        assertThat(responses.size()).isEqualTo(2);
     }
 
     private void sendRequest(String method, Permission permission, Route.Handler handler) throws IOException {

@@ -65,6 +65,26 @@ class ConnectionBudgetTest {
     }
 
     @Test
+    void keepsASlowHandshakeDuringAFloodOfSilentConnections() {
+        budget.addConnection("operator");
+        budget.markHandshaking("operator");
+        List.of("idle-1", "idle-2", "idle-3", "idle-4").forEach(budget::addConnection);
+
+        assertThat(closed).containsExactly("idle-1", "idle-2");
+    }
+
+    @Test
+    void admitsANewConnectionDuringAFloodOfStalledHandshakes() {
+        for (String connection : List.of("stalled-1", "stalled-2", "stalled-3")) {
+            budget.addConnection(connection);
+            budget.markHandshaking(connection);
+        }
+        addActiveConnection("operator");
+
+        assertThat(closed).containsExactly("stalled-1");
+    }
+
+    @Test
     void followsALoweredLimit() {
         List.of("first", "second").forEach(this::addActiveConnection);
         limits = new Limits(1, 1);
