@@ -31,6 +31,7 @@ import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -51,7 +52,7 @@ import org.junit.jupiter.api.condition.OS;
         disabledReason = "The portable socket allocates")
 class AllocationTest {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private static final InetSocketAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0);
+    private static final InetSocketAddress LOOPBACK = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     private static final int DEVICE_COUNT = 128;
     private static final int CYCLE_COUNT = 6;
     private static final int INTERVAL_SECONDS = TestDevice.INTERVAL_SECONDS;

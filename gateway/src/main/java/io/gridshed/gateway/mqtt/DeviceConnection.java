@@ -181,7 +181,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                     worker.getRequestQueue()
                             .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
                 } else {
-                    shard.selectRequestQueue(deviceIndex, /* isUrgent= */ false)
+                    shard.selectRequestQueue(deviceIndex, /* isUrgentHandshake= */ false)
                             .submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
                 }
             }

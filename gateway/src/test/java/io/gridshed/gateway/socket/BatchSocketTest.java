@@ -22,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class BatchSocketTest {
-    private static final InetSocketAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0);
-    private static final InetSocketAddress WILDCARD = new InetSocketAddress("0.0.0.0", 0);
+    private static final InetSocketAddress LOOPBACK = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    private static final InetSocketAddress WILDCARD = new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), 0);
     private static final long DEADLINE_NANOS = 100;
 
     private record Datagram(String hexPayload, PeerAddress sender) {}
@@ -61,7 +61,7 @@ class BatchSocketTest {
     @MethodSource("listProviders")
     void servesIpv6OnItsOwnAddressAndOnTheWildcard(SocketProvider provider) throws IOException {
         assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "The host has no IPv6");
-        for (InetSocketAddress address : List.of(new InetSocketAddress("::1", 0), WILDCARD)) {
+        for (InetSocketAddress address : List.of(new InetSocketAddress(InetAddress.ofLiteral("::1"), 0), WILDCARD)) {
             try (BatchSocket socket = bindSocket(provider, address)) {
                 assertReplyComesFrom("::1", "::1", socket);
             }

@@ -12,10 +12,14 @@ final class AesKeySchedule {
 
     /** Writes the encryption round keys as {@link #WORD_COUNT} big-endian words. */
     static void expandKey(long keyHigh, long keyLow, int[] roundKeys) {
-        int first = roundKeys[0] = (int) (keyHigh >>> Integer.SIZE);
-        int second = roundKeys[1] = (int) keyHigh;
-        int third = roundKeys[2] = (int) (keyLow >>> Integer.SIZE);
-        int fourth = roundKeys[3] = (int) keyLow;
+        int first = (int) (keyHigh >>> Integer.SIZE);
+        roundKeys[0] = first;
+        int second = (int) keyHigh;
+        roundKeys[1] = second;
+        int third = (int) (keyLow >>> Integer.SIZE);
+        roundKeys[2] = third;
+        int fourth = (int) keyLow;
+        roundKeys[3] = fourth;
         int roundConstant = 1;
         for (int index = 4; index < WORD_COUNT; index += 4) {
             roundKeys[index] = first ^= substituteWord(Integer.rotateLeft(fourth, Byte.SIZE)) ^ (roundConstant << 24);
