@@ -10,18 +10,13 @@ import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.observation.proto.ImplausiblePowerQuery;
 import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.observation.proto.ObservationQuery;
-import io.gridshed.core.observation.proto.PresenceChanges;
-import io.gridshed.core.observation.proto.PresenceQuery;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.core.selection.Presence;
 import io.gridshed.protocol.message.MeteringKind;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Answers an {@link ObservationQuery} from one node's observations, in time linear in its partition. Thread-safe. */
@@ -31,6 +26,7 @@ public final class PartitionReader {
     private final DeviceObservations observations;
     private final DispatchSettings settings;
     private final OverlapIndex overlaps;
+    private final PartitionPresence presence;
     private final Map<String, PartitionSampler> samplersByEventId = new ConcurrentHashMap<>();
 
     public PartitionReader(RegionState state, DeviceObservations observations, DispatchSettings settings) {
@@ -39,6 +35,7 @@ public final class PartitionReader {
         this.settings = settings;
         registry = state.getRegistry();
         overlaps = new OverlapIndex(state);
+        presence = new PartitionPresence(state);
     }
 
     /** Returns the observations of a region whose only node has {@code observations}. */
@@ -80,7 +77,7 @@ public final class PartitionReader {
                         .getCardinality());
             case FIND_PRESENCE_CHANGES -> {
                 discardStoppedSamplers();
-                answer.setPresenceChanges(findPresenceChanges(query.getFindPresenceChanges(), devices, reports));
+                answer.setPresenceChanges(presence.findChanges(query.getFindPresenceChanges(), devices, reports));
             }
             case FIND_CONFIRMED ->
                 answer.setDevices(Bitmaps.encodeBitmap(Bitmaps.filterBitmap(devices, this::isConfirmed)));
@@ -132,34 +129,6 @@ public final class PartitionReader {
                                 RoaringBitmap.or(assigned, unconfirmedReleases),
                                 deviceIndex -> !reports.isCovered(deviceIndex))
                         .getCardinality())
-                .build();
-    }
-
-    private PresenceChanges findPresenceChanges(PresenceQuery query, RoaringBitmap devices, DeviceReports reports) {
-        Presence committed = state.getCandidateTable().presence();
-        // A non-voter has no readings, and so no survey of its own.
-        BitSet disqualified = observations
-                .findDisqualifiedDevices()
-                .orElseGet(() -> BitSetUtil.bitsetOf(committed.disqualifiedDevices()));
-        var profiler = new PowerProfiler(state);
-        RoaringBitmap silent = Bitmaps.filterBitmap(devices, deviceIndex -> {
-            long measurement = reports.getMeasurement(deviceIndex);
-            if (measurement != PowerMeasurement.UNKNOWN && !disqualified.get(deviceIndex)) {
-                profiler.addDevice(deviceIndex, PowerMeasurement.getPowerWatts(measurement));
-            }
-            return measurement == PowerMeasurement.UNKNOWN;
-        });
-        RoaringBitmap added = RoaringBitmap.andNot(devices, committed.reportingDevices());
-        added.andNot(silent);
-        RoaringBitmap removed = Bitmaps.filterBitmap(
-                RoaringBitmap.and(silent, committed.reportingDevices()),
-                deviceIndex -> query.getShouldRemoveUncovered() || reports.isCovered(deviceIndex));
-        return PresenceChanges.newBuilder()
-                .setAddedDevices(Bitmaps.encodeBitmap(added))
-                .setRemovedDevices(Bitmaps.encodeBitmap(removed))
-                .setPower(profiler.toProfile())
-                .setUncoveredCount(
-                        RoaringBitmap.andCardinality(silent, committed.reportingDevices()) - removed.getCardinality())
                 .build();
     }
 

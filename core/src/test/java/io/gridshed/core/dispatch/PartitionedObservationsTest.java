@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,24 @@ class PartitionedObservationsTest {
                         .reportingDevices()
                         .getCardinality())
                 .isCloseTo(DEVICE_COUNT * 9 / 10, withinPercentage(2));
+    }
+
+    @Test
+    void findsANewDeviceAtOnceAndASilentOneAtTheNextFullScan() {
+        region.enrollDevices(1, 1);
+        var presence = new ObservedPresence(region.readObservations(), DispatchSettings.DEFAULT);
+        // The reports of the last 500 devices time out 40 s from now.
+        long scanMillis = region.nowMillis + 39_000;
+        LongToIntFunction countReporting = timeMillis -> presence.findPresence(timeMillis)
+                .orElseThrow()
+                .reportingDevices()
+                .getCardinality();
+        assertThat(countReporting.applyAsInt(scanMillis)).isEqualTo(DEVICE_COUNT);
+
+        region.reportPower(DEVICE_COUNT, 1000);
+
+        assertThat(countReporting.applyAsInt(scanMillis + 250)).isEqualTo(DEVICE_COUNT + 1);
+        assertThat(countReporting.applyAsInt(scanMillis + 10_000)).isEqualTo(DEVICE_COUNT + 1 - 500);
     }
 
     @Test
