@@ -104,7 +104,7 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** The scenario runner steps a server's clock by rewriting that one class. */
+    /** The scenario runner steps a server's clock through a field of that one class. */
     @Test
     void serversReadTheWallClockOnlyThroughSystemTimeSource() {
         noClasses()
