@@ -14,7 +14,7 @@ import io.gridshed.protocol.message.ReadingChunk;
  * @param maxKeepaliveMillis the longest interval of a standby, if probes show that the router allows it. The default is
  *     below a region's {@code presence_timeout}, so that a device whose primary has failed stays present.
  * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
- *     datagrams, and a device notices a failed primary that many intervals later. It checks a standby half as often.
+ *     datagrams, and a device notices a failed primary that many intervals later. An idle standby is checked less often.
  */
 public record AgentSettings(
         int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {

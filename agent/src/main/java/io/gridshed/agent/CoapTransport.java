@@ -1,6 +1,7 @@
 package io.gridshed.agent;
 
 import io.gridshed.agent.NodeLink.Cause;
+import io.gridshed.agent.RetryPolicy.RequestClass;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.Limits;
@@ -165,13 +166,12 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (link.cause == Cause.KEEPALIVE || link.isAwaitingReply()) {
             return link.deadlineMillis;
         }
-        boolean isPrimary = links.isPrimary(link);
-        if (!isPrimary && !links.isConnected()) {
+        if (!links.isPrimary(link) && !links.isConnected()) {
             return Long.MAX_VALUE;
         }
         return link.cause == Cause.FAILURE
                 ? Math.clamp(
-                        retries.getRepeatMillis(isPrimary),
+                        retries.getRepeatMillis(getRequestClass(link)),
                         link.deadlineMillis,
                         getNextTurnMillis(link, link.deadlineMillis))
                 : link.deadlineMillis;
@@ -185,15 +185,14 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             links.resetSession(link, nowMillis);
         }
         DeviceSession session = link.session;
-        if (session != null && canSendHeartbeat(link)) {
-            link.remainingHeartbeatCount--;
+        if (session != null && canSendHeartbeat(link, nowMillis)) {
             link.deadlineMillis = getNextTurnMillis(link, nowMillis);
             link.recordHeartbeat(sendSync(link, session, /* isHeartbeat= */ true, nowMillis), nowMillis);
             return;
         }
         NodeAddress candidateNode = null;
         if (link.cause == Cause.FAILURE) {
-            retries.takeToken(nowMillis);
+            retries.takeToken(getRequestClass(link), nowMillis);
             candidateNode = links.selectCandidate(link);
         }
         if (candidateNode != null) {
@@ -205,7 +204,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             link.recordAttempt(sendSync(link, session, /* isHeartbeat= */ false, nowMillis), nowMillis);
         }
         if (link.cause == Cause.KEEPALIVE) {
-            link.remainingHeartbeatCount = computeHeartbeatCount(link);
+            link.checkedMillis = nowMillis;
             link.deadlineMillis = nowMillis + Limits.REQUEST_LIFETIME_MILLIS;
         } else {
             link.deadlineMillis = nowMillis + links.drawTimeoutMillis();
@@ -228,20 +227,14 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     }
 
     /** A curtailed device needs proof that it is current. A single session must notice its node's failure at once. */
-    private boolean canSendHeartbeat(NodeLink link) {
+    private boolean canSendHeartbeat(NodeLink link, long nowMillis) {
+        boolean isPrimary = links.isPrimary(link);
+        long checkMillis = link.checkedMillis + links.getCheckIntervalMillis(isPrimary);
         return link.cause == Cause.KEEPALIVE
-                && link.remainingHeartbeatCount > 0
+                && nowMillis + getIntervalMillis(link) / 2 < checkMillis
+                && core.runtime.settings.heartbeatCount() > 0
                 && links.getCount() > 1
-                && !(links.isPrimary(link) && (core.shadow.holdsCurtailment() || core.uploader.needsSyncReply()));
-    }
-
-    /** A standby is checked half as often as the primary, whatever its interval. */
-    private int computeHeartbeatCount(NodeLink link) {
-        AgentSettings settings = core.runtime.settings;
-        int count = settings.heartbeatCount();
-        return links.isPrimary(link) || count == 0
-                ? count
-                : Math.round(2f * (count + 1) * settings.keepaliveMillis() / getIntervalMillis(link)) - 1;
+                && !(isPrimary && (core.shadow.holdsCurtailment() || core.uploader.needsSyncReply()));
     }
 
     private void receiveSyncReply(NodeLink link, FromNode.SyncResponse response, long nowMillis) {
@@ -253,8 +246,13 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         response.session().markEstablished();
         switch (response.reply()) {
             case SyncReply.Current current -> {
+                boolean isRecovery = links.isResuming();
+                boolean isRepetition = link.failedAttemptCount > 0;
                 completeExchange(link, sentMillis, nowMillis);
-                applyCurrentState(link, current, sentMillis, nowMillis);
+                if (isRecovery) {
+                    core.uploader.startDraining();
+                }
+                applyCurrentState(link, current, isRepetition, sentMillis, nowMillis);
             }
             case SyncReply.KeepaliveAck _ -> completeExchange(link, sentMillis, nowMillis);
             case SyncReply.Redirect redirect -> links.followRedirect(link, redirect.nodeList(), nowMillis);
@@ -271,12 +269,13 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         }
     }
 
-    private void applyCurrentState(NodeLink link, SyncReply.Current current, long sentMillis, long nowMillis) {
+    private void applyCurrentState(
+            NodeLink link, SyncReply.Current current, boolean isRepetition, long sentMillis, long nowMillis) {
         retries.setGrantedInterval(current.requestIntervalMillis());
         boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
         if (links.isPrimary(link)) {
             core.shadow.markTokenConfirmed();
-            core.uploader.receiveSyncReply(current, nowMillis);
+            core.uploader.receiveSyncReply(current, isRepetition, nowMillis);
         }
         links.reviewNodes(nowMillis);
         if (needsSync) {
@@ -302,6 +301,10 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (needsSync) {
             requestSync(nowMillis);
         }
+    }
+
+    private RequestClass getRequestClass(NodeLink link) {
+        return links.isPrimary(link) ? RequestClass.PRIMARY : RequestClass.STANDBY;
     }
 
     private long getNextTurnMillis(NodeLink link, long nowMillis) {

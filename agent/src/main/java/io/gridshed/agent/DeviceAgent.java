@@ -139,7 +139,8 @@ public final class DeviceAgent {
     public void notifyLinkUp(long nowMillis) {
         core.advanceTime(nowMillis);
         isLinkUp = true;
-        core.uploader.restartDraining();
+        core.uploader.suspendUploads();
+        core.uploader.startDraining();
         coap.restartExchanges(nowMillis);
         if (mqtt != null && mqtt.isStarted()) {
             mqtt.restartExchanges(nowMillis);

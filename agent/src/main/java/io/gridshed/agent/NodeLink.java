@@ -33,12 +33,12 @@ final class NodeLink extends Exchange {
     /** Whether every outstanding sync names the node as the primary and carries the present status. */
     boolean hasPrimaryAttempts;
 
-    /** The keepalives that may still be heartbeats before one must be answered. */
-    int remainingHeartbeatCount;
+    /** When the last keepalive was sent that was not a heartbeat. */
+    long checkedMillis;
 
-    NodeLink(NodeAddress node, int remainingHeartbeatCount) {
+    NodeLink(NodeAddress node, long checkedMillis) {
         this.node = node;
-        this.remainingHeartbeatCount = remainingHeartbeatCount;
+        this.checkedMillis = checkedMillis;
     }
 
     /** Returns whether the last exchange succeeded. */

@@ -76,6 +76,10 @@ final class NodeLinks {
         return !isResuming && links[0].isHealthy();
     }
 
+    boolean isResuming() {
+        return isResuming;
+    }
+
     /** Returns whether every link has failed often enough to look for another node. */
     boolean hasFailedEverywhere() {
         for (NodeLink link : links) {
@@ -122,6 +126,14 @@ final class NodeLinks {
         if (links[0].isIdle()) {
             links[0].scheduleExchange(nowMillis);
         }
+    }
+
+    /** Returns the time between two answered keepalives. A standby matters less while no cancel can be waiting. */
+    int getCheckIntervalMillis(boolean isPrimary) {
+        AgentSettings settings = core.runtime.settings;
+        int keepaliveCount = settings.heartbeatCount() + 1;
+        int factor = isPrimary || core.shadow.holdsCurtailment() ? 1 : keepaliveCount;
+        return factor * keepaliveCount * settings.keepaliveMillis();
     }
 
     long drawTimeoutMillis() {
@@ -276,7 +288,8 @@ final class NodeLinks {
             if (node == null) {
                 break;
             }
-            var link = new NodeLink(node, core.runtime.random.nextInt(core.runtime.settings.heartbeatCount() + 1));
+            int phaseMillis = core.runtime.random.nextInt(getCheckIntervalMillis(/* isPrimary= */ links.length == 0));
+            var link = new NodeLink(node, startMillis - phaseMillis);
             resetSession(link, startMillis);
             links = Arrays.copyOf(links, links.length + 1);
             links[links.length - 1] = link;

@@ -1,5 +1,6 @@
 package io.gridshed.agent;
 
+import io.gridshed.agent.RetryPolicy.RequestClass;
 import io.gridshed.agent.platform.ReadingBuffer;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -26,6 +27,7 @@ final class ReadingUploader {
     private static final long NO_UPLOAD = -1;
 
     private final ReadingBuffer buffer;
+    private final int keepaliveMillis;
     private final int maxCarriedCount;
     private long deadlineMillis = Long.MAX_VALUE;
     private long pendingStartMillis = NO_UPLOAD;
@@ -37,16 +39,18 @@ final class ReadingUploader {
 
     ReadingUploader(ReadingBuffer buffer, AgentSettings settings) {
         this.buffer = buffer;
+        keepaliveMillis = settings.keepaliveMillis();
         // With several new readings per sync, each reply would start an upload anyway.
-        maxCarriedCount = settings.readingIntervalSeconds() * 1000 < settings.keepaliveMillis() ? 0 : MAX_CARRIED_COUNT;
+        maxCarriedCount = settings.readingIntervalSeconds() * 1000 < keepaliveMillis ? 0 : MAX_CARRIED_COUNT;
     }
 
     long getNextDeadlineMillis(Transport transport) {
         if (deadlineMillis == Long.MAX_VALUE || !transport.isConnected()) {
             return Long.MAX_VALUE;
         }
+        long repeatMillis = transport.getRetryPolicy().getRepeatMillis(RequestClass.UPLOAD);
         return hasPendingUpload()
-                ? Math.max(deadlineMillis, transport.getRetryPolicy().getRepeatMillis(/* isPrimaryExchange= */ false))
+                ? Math.clamp(repeatMillis, deadlineMillis, deadlineMillis + keepaliveMillis)
                 : deadlineMillis;
     }
 
@@ -94,20 +98,21 @@ final class ReadingUploader {
     /**
      * Takes the reply to a sync that may have carried readings. The newest of them waits for the next reply. If more
      * remain, the node has refused them or is not the one that stored them, and an upload finds out.
+     *
+     * @param isRepetition whether an earlier reply, with the acknowledgement, may have been lost
      */
-    void receiveSyncReply(SyncReply.Current reply, long nowMillis) {
+    void receiveSyncReply(SyncReply.Current reply, boolean isRepetition, long nowMillis) {
         StoredRange stored = reply.storedRange();
         if (stored != null) {
             buffer.removeReadings(stored.firstIntervalStartMillis(), stored.readingCount());
         }
-        if (!canCarryReadings() || buffer.getBufferedReadingCount() > 1) {
+        if (!canCarryReadings() || (buffer.getBufferedReadingCount() > 1 && !isRepetition)) {
             grantCredit(reply.uploadCredit(), nowMillis);
         }
     }
 
-    /** Makes the next sync reply start the upload of everything, because the device's link has returned. */
-    void restartDraining() {
-        suspendUploads();
+    /** Makes the next sync reply start the upload of everything, because the device has been away. */
+    void startDraining() {
         isDraining = true;
     }
 
@@ -150,7 +155,7 @@ final class ReadingUploader {
             return;
         }
         if (hasPendingUpload()) {
-            transport.getRetryPolicy().takeToken(nowMillis);
+            transport.getRetryPolicy().takeToken(RequestClass.UPLOAD, nowMillis);
         }
         int bufferedCount = buffer.getBufferedReadingCount();
         boolean isBacklog = hasBacklog();

@@ -6,7 +6,16 @@ package io.gridshed.agent;
  * (journal/device-retries.md).
  */
 final class RetryPolicy {
+    enum RequestClass {
+        PRIMARY,
+        UPLOAD,
+        STANDBY
+    }
+
     static final int MAX_TIMEOUT_MILLIS = 1_500;
+
+    /** Slow links lose the most, and are few. With a whole fleet at this pace, an overload lasts longer. */
+    private static final int SLOW_LINK_BURST_TIMEOUT_MILLIS = 1_000;
 
     private static final int TIMEOUT_STEP_MILLIS = 500;
     private static final int DEFAULT_INTERVAL_MILLIS = 10_000;
@@ -16,13 +25,16 @@ final class RetryPolicy {
 
     private static final int CAPACITY = 4;
 
-    /** The slowest of 30,000 devices on poor links needs about 40 repetitions for its state and backlog. */
-    private static final int BURST_TOKEN_COUNT = 48;
+    /** The slowest of 30,000 devices on poor links needs about 50 repetitions for its state and backlog. */
+    private static final int BURST_TOKEN_COUNT = 64;
 
     final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private final ShadowStateMachine shadow;
     private int grantedIntervalMillis = DEFAULT_INTERVAL_MILLIS;
     private int tokenCount = CAPACITY;
+
+    /** Kept apart from {@link #tokenCount}, so that a failed standby cannot use up what a backlog needs. */
+    private int burstTokenCount;
 
     /** The time up to which {@link #tokenCount} includes the refill. */
     private long refillMillis;
@@ -34,6 +46,9 @@ final class RetryPolicy {
 
     /** Returns the timeout, without jitter, of the attempt that follows {@code failureCount} consecutive failures. */
     int computeTimeoutMillis(int failureCount) {
+        if (isInBurst() && failureCount > 0 && roundTrip.getTimeoutMillis() > MAX_TIMEOUT_MILLIS) {
+            return SLOW_LINK_BURST_TIMEOUT_MILLIS;
+        }
         long floorMillis = TIMEOUT_STEP_MILLIS * (failureCount + 1L);
         return (int) Math.min(Math.max(roundTrip.getTimeoutMillis(), floorMillis), MAX_TIMEOUT_MILLIS);
     }
@@ -45,37 +60,53 @@ final class RetryPolicy {
         }
     }
 
-    /** Overfills the bucket until {@link #endBurst}. */
+    /** Adds tokens for the exchanges with the primary, which last until {@link #endBurst}. */
     void startBurst() {
-        tokenCount = BURST_TOKEN_COUNT;
+        burstTokenCount = BURST_TOKEN_COUNT;
+        refillTokens();
     }
 
     boolean isInBurst() {
-        return tokenCount > CAPACITY;
-    }
-
-    /** Fills the bucket, for the confirmation of a release token: its node has just shown that it serves. */
-    void refillTokens() {
-        tokenCount = Math.max(tokenCount, CAPACITY);
+        return burstTokenCount > 0;
     }
 
     void endBurst() {
-        tokenCount = Math.min(tokenCount, CAPACITY);
+        burstTokenCount = 0;
     }
 
-    /** Returns when a request may be repeated. Only an exchange with the primary may take the last token. */
-    long getRepeatMillis(boolean isPrimaryExchange) {
-        int missingCount = (isPrimaryExchange ? 1 : 2) - tokenCount;
-        return missingCount <= 0 ? Long.MIN_VALUE : refillMillis + (long) missingCount * getIntervalMillis();
+    void refillTokens() {
+        tokenCount = CAPACITY;
     }
 
-    /** If the bucket is empty, the repetition has replaced a keepalive, and the wait for the next token restarts. */
-    void takeToken(long nowMillis) {
+    /** Returns when a request may be repeated. */
+    long getRepeatMillis(RequestClass requestClass) {
+        int missingCount = getReservedCount(requestClass) + 1 - tokenCount;
+        return missingCount <= 0 || hasBurstToken(requestClass)
+                ? Long.MIN_VALUE
+                : refillMillis + (long) missingCount * getIntervalMillis();
+    }
+
+    /** Without a token, the repetition has replaced a keepalive, and the wait for the next token restarts. */
+    void takeToken(RequestClass requestClass, long nowMillis) {
+        if (hasBurstToken(requestClass)) {
+            burstTokenCount--;
+            return;
+        }
         long earnedCount = (nowMillis - refillMillis) / getIntervalMillis();
-        long availableCount = Math.max(tokenCount, Math.min(tokenCount + earnedCount, CAPACITY));
-        boolean isRefilling = availableCount > 0 && availableCount < CAPACITY;
-        refillMillis = isRefilling ? refillMillis + earnedCount * getIntervalMillis() : nowMillis;
-        tokenCount = (int) Math.max(availableCount - 1, 0);
+        int availableCount = (int) Math.min(tokenCount + earnedCount, CAPACITY);
+        boolean hasToken = availableCount > getReservedCount(requestClass);
+        refillMillis =
+                hasToken && availableCount < CAPACITY ? refillMillis + earnedCount * getIntervalMillis() : nowMillis;
+        tokenCount = hasToken ? availableCount - 1 : availableCount;
+    }
+
+    private boolean hasBurstToken(RequestClass requestClass) {
+        return isInBurst() && requestClass != RequestClass.STANDBY;
+    }
+
+    /** The last token is for the sync that may bring a cancel. */
+    private static int getReservedCount(RequestClass requestClass) {
+        return requestClass == RequestClass.PRIMARY ? 0 : 1;
     }
 
     private int getIntervalMillis() {

@@ -16,7 +16,7 @@ final class RouterProbe {
     private static final int MARGIN_MILLIS = 5_000;
 
     /** How much shorter the interval is that the device tries after a failed probe. */
-    private static final int STEP_MILLIS = 10_000;
+    private static final int STEP_MILLIS = 5_000;
 
     private static final int REPEAT_INTERVAL_MILLIS = 3_600_000;
 

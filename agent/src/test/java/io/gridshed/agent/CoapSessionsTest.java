@@ -76,6 +76,21 @@ class CoapSessionsTest extends AgentTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 480000", "true, 180000"})
+    void replacesFailedStandby(boolean isCurtailed, int expectedMillis) {
+        if (isCurtailed) {
+            connectAndCurtail();
+        } else {
+            connectHome();
+        }
+        network.runFor(200_000);
+        region.getNode(1).isUp = false;
+
+        assertThat(network.runUntil(() -> region.getNode(2).createPush() != null, 1_000_000))
+                .isLessThan(expectedMillis);
+    }
+
     @Test
     void takesPushFromStandbyWhilePrimaryIsDown() {
         connectHome();
@@ -334,7 +349,7 @@ class CoapSessionsTest extends AgentTestBase {
     @CsvSource({
         "true, 30000, 25000",
         "true, 80000, 35000",
-        "true, 110000, 45000",
+        "true, 110000, 50000",
         "true, 180000, 55000",
         "false, 180000, 25000"
     })
@@ -343,7 +358,7 @@ class CoapSessionsTest extends AgentTestBase {
         home.hasProbeSocket = hasProbeSocket;
         home.routerTimeoutMillis = routerTimeoutMillis;
         connectHome();
-        network.runFor(500_000);
+        network.runFor(800_000);
         region.getNodes().forEach(node -> node.receivedKinds.clear());
         network.runFor(25L * expectedIntervalMillis);
 

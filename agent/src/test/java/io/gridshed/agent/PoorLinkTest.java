@@ -2,6 +2,7 @@ package io.gridshed.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.protocol.message.UploadCredit;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,13 +17,14 @@ class PoorLinkTest extends AgentTestBase {
     private static final int TIMEOUT_MILLIS = 1_800_000;
 
     @ParameterizedTest
-    @ValueSource(strings = {"boot", "link up", "link up, failed primary", "link up, restarted nodes"})
+    @ValueSource(strings = {"boot", "link up", "link up, failed primary", "link up, restarted nodes", "storm"})
     void connectsWithinOneMinuteAndStoresBacklogWithinTwo(String condition) {
         var connectMillis = new long[DEVICE_COUNT];
         var backlogMillis = new long[DEVICE_COUNT];
         var datagramCounts = new long[DEVICE_COUNT];
         for (int seed = 0; seed < DEVICE_COUNT; seed++) {
             createWorld(seed, AgentSettings.DEFAULTS);
+            region.requestIntervalMillis = 20_000;
             if (!condition.equals("boot")) {
                 connectHome();
             }
@@ -34,6 +36,9 @@ class PoorLinkTest extends AgentTestBase {
             region.getNode(0).isUp = !condition.endsWith("failed primary");
             if (condition.endsWith("restarted nodes")) {
                 region.getNodes().forEach(TestNode::restartProcess);
+            }
+            if (condition.equals("storm")) {
+                startStorm(region.getNode(seed % 3));
             }
             home.completedSyncCount = 0;
             home.sentDatagramCount = 0;
@@ -82,6 +87,15 @@ class PoorLinkTest extends AgentTestBase {
         System.out.println("unnoticed (p50, p95, p99, maximum): contact_ms=" + formatPercentiles(contactMillis));
         assertThat(Arrays.stream(contactMillis).filter(millis -> millis > 60_000))
                 .hasSizeLessThan(DEVICE_COUNT / 100);
+    }
+
+    /** Uploads are scheduled for 30 s from now, and {@code leader} fails meanwhile. */
+    private void startStorm(TestNode leader) {
+        for (int elapsedMillis = 0; elapsedMillis <= 30_000; elapsedMillis += 1000) {
+            var credit = new UploadCredit(1000, 30_000 - elapsedMillis);
+            network.scheduleTask(network.nowMillis + elapsedMillis, () -> region.credit = credit);
+        }
+        network.scheduleTask(network.nowMillis + network.random.nextInt(6000), () -> leader.isUp = false);
     }
 
     private static String formatPercentiles(long[] values) {

@@ -88,6 +88,24 @@ class RetryPolicyTest extends AgentTestBase {
                 .isBetween(59_000L, 66_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 20000", "70, 400000"})
+    void repeatsUploadsWhileItsStandbyKeepsFailing(int lostCount, int expectedMillis) {
+        region.requestIntervalMillis = 20_000;
+        connectHome();
+        home.setLinkUp(false);
+        network.runFor(3_600_000);
+        region.getNode(1).isUp = false;
+        region.getNode(2).isUp = false;
+        region.getNode(0).lostBacklogCount = lostCount;
+        region.credit = new UploadCredit(1000, 110_000);
+        home.setLinkUp(true);
+        network.runFor(110_000);
+
+        assertThat(network.runUntil(() -> !region.storedReadings.isEmpty(), 3_600_000))
+                .isLessThan(expectedMillis);
+    }
+
     private void setNodesUp(boolean isUp) {
         region.getNodes().forEach(node -> node.isUp = isUp);
     }

@@ -52,7 +52,7 @@ class SessionTest {
         largeCell.runFor(200_000);
 
         assertThat((double) largeCell.transmissions.size() / largeCell.requests.size())
-                .isBetween(0.2, 0.35);
+                .isBetween(0.125, 0.22);
     }
 
     @Test

@@ -28,8 +28,8 @@ record ConvergenceChecker(
     /** A running event has had a round within this time. */
     private static final long MAX_ROUND_AGE_MILLIS = 30_000;
 
-    /** From an interval's start: its length, the next keepalive, and the four until one is answered. */
-    private static final int MAX_UNACKNOWLEDGED_AGE_SECONDS = SimulationParameters.READING_INTERVAL_SECONDS + 5 * 25;
+    /** From an interval's end: the next keepalive, and the four until one is answered. */
+    private static final long MAX_ACKNOWLEDGEMENT_DELAY_MICROS = 5 * 25 * EventQueue.SECOND;
 
     /** Returns one reason why the system has not converged, if there is any. */
     Optional<String> findUnfinishedWork() {
@@ -145,11 +145,11 @@ record ConvergenceChecker(
         return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex);
     }
 
-    /** Every interval that began during the faults is acknowledged, and the later ones wait for one reply at most. */
+    /** Every interval that ended during the faults is acknowledged, and the later ones wait for one reply at most. */
     private boolean hasUploadedReadings(SimulatedHome home) {
         long faultEndMicros = EventQueue.START_MICROS + context.parameters().faultMicros();
-        long oldestAllowedMicros = context.getNowMicros() - MAX_UNACKNOWLEDGED_AGE_SECONDS * EventQueue.SECOND;
-        return !home.hasReadingBefore(Math.max(faultEndMicros, oldestAllowedMicros) / 1000);
+        long dueMillis = Math.max(faultEndMicros, context.getNowMicros() - MAX_ACKNOWLEDGEMENT_DELAY_MICROS) / 1000;
+        return !home.hasReadingBefore(dueMillis - 1000L * SimulationParameters.READING_INTERVAL_SECONDS + 1);
     }
 
     private static Optional<String> describeUnless(boolean isConverged, String reason) {
