@@ -189,5 +189,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         tasks.repeatTask("control-clock", synchronizer::getSampleInterval, synchronizer::synchronizeClock);
         tasks.repeatTask("control-maintenance", MAINTENANCE_INTERVAL, control::runMaintenance);
         tasks.repeatTask("control-confirmations", MAINTENANCE_INTERVAL, control::fetchConfirmations);
+        tasks.repeatTask("control-event-counts", MAINTENANCE_INTERVAL, statusReader::refreshEventCounts);
     }
 }

@@ -46,6 +46,7 @@ public final class StatusReader {
     private final RegionStateMachine state;
     private final RegionObservations observations;
     private final DeviceStatusReader devices;
+    private final EventCountCache eventCounts;
 
     public StatusReader(String nodeId, ControlLog control, RegionObservations observations) {
         this.nodeId = nodeId;
@@ -53,6 +54,11 @@ public final class StatusReader {
         this.state = control.getState();
         this.observations = observations;
         devices = new DeviceStatusReader(state, observations);
+        eventCounts = new EventCountCache(state, observations, control::getRegionTimeMillis);
+    }
+
+    void refreshEventCounts() {
+        eventCounts.refreshScans();
     }
 
     RegionStatus getRegionStatus() {
@@ -83,7 +89,8 @@ public final class StatusReader {
 
     RegionEventStatus getEventStatus(RegionEvent event, int afterRoundNumber) {
         RoaringBitmap assigned = event.assignedDevices();
-        EventCounts counts = observations.countEventDevices(event, control.getRegionTimeMillis());
+        EventCountCache.Figures figures = eventCounts.getFigures(event);
+        EventCounts counts = figures.counts();
         RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
                 .setSpec(event.getSpec())
                 .setPhase(event.getPhase())
@@ -91,11 +98,10 @@ public final class StatusReader {
                 .setCancelMillis(event.getCancelMillis())
                 .setSelectedCount(event.selectedDevices().getCardinality())
                 .setAssignedCount(assigned.getCardinality())
-                .setAssignedHomeCount(state.getRegistry().countHomes(assigned))
+                .setAssignedHomeCount(figures.assignedHomeCount())
                 .setConfirmedCount(counts.getConfirmedCount())
                 .setCurtailedCount(counts.getCurtailedCount())
-                .setOptedOutCount(state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
-                        .getCardinality())
+                .setOptedOutCount(figures.optedOutCount())
                 .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount())
                 .setUnobservedCount(counts.getUncoveredCount())
                 .setRegionTimeMillis(control.getRegionTimeMillis());

@@ -1,0 +1,89 @@
+package io.gridshed.region.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.proto.EventCounts;
+import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+class EventCountCacheTest {
+    /** A scan of this many devices has a lifetime of 100 ms. */
+    private static final int DEVICE_COUNT = 10_000;
+
+    private long nowMillis = ManualTimeSource.START_MILLIS;
+    private final FakeControlPlane control = new FakeControlPlane() {
+        @Override
+        public long getRegionTimeMillis() {
+            return nowMillis;
+        }
+    };
+    private final DeviceObservations observations = new DeviceObservations();
+    private final EventCountCache cache = new EventCountCache(
+            control.getState(),
+            PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
+            control::getRegionTimeMillis);
+    private final EventSpec spec = ControlMessages.createSpec("peak", nowMillis);
+
+    @BeforeEach
+    void scanBeforeConfirmations() {
+        control.applyEntry(control.createEntry().setInitializeCellId("cell"));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEpochChange("cell")));
+        control.applyEntry(control.createEntry().setRegistryChange(ControlMessages.createEnrollment(2, DEVICE_COUNT)));
+        control.applyEntry(control.createEntry().setEventSpec(spec));
+        control.applyEntry(control.createEntry()
+                .setRound(ControlMessages.createFirstRound(
+                        "peak", IntStream.range(0, DEVICE_COUNT).toArray())));
+        assertThat(getCounts().getConfirmedCount()).isZero();
+        IntStream.range(0, DEVICE_COUNT)
+                .forEach(index -> observations.recordConfirmation(
+                        index, control.getState().getAppliedIndex()));
+    }
+
+    @Test
+    void reusesAScanAndRefreshesItBeforeItExpires() {
+        nowMillis += 50;
+        assertThat(getCounts().getConfirmedCount()).isZero();
+
+        cache.refreshScans();
+
+        assertThat(getCounts().getConfirmedCount()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    void scansAgainAfterACancel() {
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder().setRevision(2).setIsCancelled(true)));
+        observations.recordConfirmation(0, control.getState().getAppliedIndex());
+
+        assertThat(getCounts().getUnconfirmedReleaseCount()).isEqualTo(DEVICE_COUNT - 1);
+    }
+
+    @Test
+    void countsAReleaseAfterTheScanAsUnconfirmed() {
+        nowMillis += 100;
+        assertThat(getCounts().getConfirmedCount()).isEqualTo(DEVICE_COUNT);
+
+        control.applyEntry(control.createEntry()
+                .setRound(RoundEntry.newBuilder()
+                        .setEventId("peak")
+                        .setEventRevision(1)
+                        .setPreviousRoundNumber(1)
+                        .setReleasedDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(7)))));
+
+        assertThat(getCounts().getConfirmedCount()).isEqualTo(DEVICE_COUNT - 1);
+        assertThat(getCounts().getUnconfirmedReleaseCount()).isEqualTo(1);
+    }
+
+    private EventCounts getCounts() {
+        return cache.getFigures(control.getState().findEvent("peak").orElseThrow())
+                .counts();
+    }
+}
