@@ -4,6 +4,8 @@
   <logger name="io.gridshed" level="${GRIDSHED_LOG_LEVEL:-INFO}"/>
   <!-- Ratis warns with a stack trace for every unreachable peer; RaftLog reports what matters. -->
   <logger name="org.apache.ratis" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
+  <!-- It warns, with a stack trace, whenever a caller cancels a call whose response is still queued. -->
+  <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${GRIDSHED_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="console"/>
   </root>
