@@ -78,3 +78,42 @@ registry has about 84, the observations 32 and the shadows 4.
 Finished events still stay in the heap ([state-growth.md](../docs/state-growth.md)). Keeping their rounds in a mapped file would
 bound that. We estimated that a device's status would then decode 15 ms of bitmaps for each event that selected it, and snapshots
 would grow as before, so we did not build it.
+
+## Second pass: five voters and a failover
+
+`scenarios/control-path.yaml` with 140,000 devices in two regions, 10 and 40 ms from the center, on a quiet 32-core machine. Milliseconds from the center's receipt
+until the last node has applied the entry, from the `stage=` lines. Three alternating runs, 39bdb798 against 0f59447e, which also has a faster gateway. No history had a violation.
+
+| Request | Before | After | Floor |
+|---|---|---|---|
+| First event | 174, 214, 198 | 204, 142, 148 | 60 of network, and three commits |
+| Later event | 168, 175, 166 | 207, 150, 130 | The same |
+| Cancel (nine) | 62-80 | 52-81 | 20 of network, and two commits |
+| Event, in the region whose leader loses power | 567, 642, 626 | 615, 469, 429 | 350-600 until the silence is noticed, the election, and two commits |
+| The same event in the other region | 163, 147, 139 | 139, 147, 154 | As a later event |
+
+A commit takes 10-20 ms here, through proxies that add 1 ms. At 5 ms each the floors would be about 80 and 30 ms. From the operator's send, the first device of the worst region
+applied a first event after 0.24-0.28 s, a later one after 0.14-0.21 s, and one with the failover after 0.43-0.63 s. A first event thus still spends about 0.1 s
+before the center's receipt or after the apply; we have not split that. [A full region](constant-size-rounds.md#with-replication) adds about 80 ms at 1.8M devices.
+The changes were measured only together:
+
+| Finding | Change |
+|---|---|
+| The leader announced a commit after applying it, so followers applied a round after the leader instead of beside it | It announces first |
+| The senders of Ratis lose a wake-up, which we had covered by polling every 5 or 100 ms | A signal that latches |
+| A dead preferred node cost every region 120 ms of the quote | Quotes go to the next node after 50 ms |
+| The survey was discarded when an event finished, and repeated up to 10 s later | It is checked every second, and repeated less often while nothing changes |
+
+A quote needs no leader, so a failover held up no other region in any run. It would if the dead leader had left an uncommitted entry: the barrier then waits for the election.
+Not built: one entry for the event and its first round, which would save one commit.
+
+## Beside 500 feeder events
+
+Routine rounds waited for each other's commits, and now also wait for the nodes' aggregates. Four run at once if their scopes are disjoint. A new emergency's
+round starts beside them, and no other starts until it has committed. The center reviews the shares of 32 events per round trip, highest priority first.
+
+A region that timed out twice on a quote was left out of an emergency, after 8 s. A quote proves a quorum and gives a capacity. A status call proves the quorum too, and now carries
+the capacity that the region quotes after each survey. An emergency of the whole region uses it after 150 ms. A region that answers neither is left out as before.
+
+On one region of 60,000 devices, on real processes at a load average of 50-100, an emergency's status showed assigned devices after 0.06-0.15 s without other events, and after
+0.04-0.09 s beside 500 running ones (seven trials each). `PassBenchmark 1800000 500` gives 17-48 ms for its quote and 59-105 ms for its first round, against 13-37 and 121-278 ms before.

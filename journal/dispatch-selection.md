@@ -15,7 +15,7 @@ tests kept busy (load average 3 to 35). They vary by a factor of two between run
 |---|---|
 | Sort each stratum by a keyed hash | Not built: 1.8M keys to sort for a prefix of 0.5M. |
 | Threshold on a keyed hash | Not built: no sort, but counts are only binomial. The 150-device holdout of a small stratum would need a second, exact mechanism. |
-| Fisher-Yates shuffle from a keyed generator, run only as far as it is read | Chosen: exact counts, one swap per selected device, and a new leader rebuilds it from the committed members and key. |
+| Fisher-Yates shuffle from a keyed generator, run only as far as it is read | Chosen: exact counts, one swap per selected device, and a new leader rebuilds it from the committed members and key. [Since replaced](constant-size-rounds.md) by the threshold. |
 
 The plan was to keep a boundary per stratum in the controller's state. It turned out unnecessary: each round walks the
 order from the start and takes the first devices that are available. That also handles devices that were offline when

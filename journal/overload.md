@@ -13,7 +13,7 @@ nodes of a region exit with "Too many open files". The aim was at most 0.3 s of 
 | Connections of waiting opt-outs | Shed; or answer `pending` after the commit | `pending`, above 500 per node. A batch with one offline device is confirmed after 12 s, so 2,000 a second would hold 24,000 connections |
 | Carrier threads | A pool for scans; or run few scans at once | Few scans, and six more carriers than processors. Virtual threads are not preempted |
 | A quote that times out | Report a partition; or check the status calls | If they were answered throughout, it is overload: 429 for a read, a second attempt for a create |
-| The round in progress | Plan all rounds in parallel; or only an emergency's | Only an emergency's, since concurrent rounds of overlapping events choose the same devices. Routine commits remain sequential |
+| The round in progress | Plan all rounds in parallel; or only an emergency's | Only an emergency's, since concurrent rounds of overlapping events choose the same devices. Routine commits remained sequential [until later](control-path.md#beside-500-feeder-events) |
 | An import ahead of an exemption | A second outbox; or pace the import | Pacing, which keeps one order. Unpaced, the regions finished a 5M import about 25 s after the center. It took 76 s then and 63 s paced, one run each |
 
 Only the chosen options were built, and together, so there is no figure for each alone. Reading the code also found work per request that grew with the fleet:
