@@ -7,6 +7,7 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.NodeInfo;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,8 +39,8 @@ public final class ClusterMonitor implements AutoCloseable {
 
     /** Returns the node's replica of its site's control log, or of the center's log. */
     public static NodeInfo.Log getSiteLog(NodeInfo node) {
-        LogKind kind = node.site().equals(ClusterConfig.CENTER) ? LogKind.CENTER : LogKind.CONTROL;
-        return Objects.requireNonNull(node.logs().get(kind.getLogName()));
+
+        return Objects.requireNonNull(node.logs().get(getSiteLogName(node.site())));
     }
 
     /** Asks the nodes in parallel. A node that does not answer is absent from the result. */
@@ -107,7 +108,18 @@ public final class ClusterMonitor implements AutoCloseable {
             if (e.getProblem().status() < 500) {
                 throw e;
             }
-            return Optional.empty();
+            return NodeRoutes.NOT_CAUGHT_UP_DETAIL.equals(e.getProblem().detail())
+                    ? Optional.of(describeStartingNode(config.getNode(nodeId)))
+                    : Optional.empty();
         }
+    }
+
+    private static NodeInfo describeStartingNode(NodeConfig node) {
+        var log = new NodeInfo.Log(/* isReady= */ false, /* isLeader= */ false, /* leaderId= */ null, 0, 0);
+        return new NodeInfo(node.id(), node.site(), /* isReady= */ false, Map.of(getSiteLogName(node.site()), log));
+    }
+
+    private static String getSiteLogName(String site) {
+        return (site.equals(ClusterConfig.CENTER) ? LogKind.CENTER : LogKind.CONTROL).getLogName();
     }
 }

@@ -18,7 +18,6 @@ import io.gridshed.server.auth.Authenticator;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.console.ConsoleFiles;
 import io.gridshed.server.node.ConnectionBudget;
-import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -128,10 +127,8 @@ public final class HttpServer implements AutoCloseable {
         var authority = new TokenAuthority(context.secrets().readTokenSecrets());
         var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
         var admission = new RequestAdmission(RunQueue::isCongested);
-        List<Route> guardedRoutes = routes.stream()
-                .map(route -> requireCaughtUp(admission.limitRoute(route), logs))
-                .toList();
-        List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(guardedRoutes, context, logs));
+        List<Route> limitedRoutes = routes.stream().map(admission::limitRoute).toList();
+        List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(limitedRoutes, context, logs));
         allRoutes.addAll(ConsoleFiles.createRoutes());
         var server = new HttpServer(context, authenticator, allRoutes, connectionLimits);
         // Prometheus sees no increase in a series whose first sample is already 1.
@@ -149,18 +146,6 @@ public final class HttpServer implements AutoCloseable {
     /** Formats a response for a terminal: indented, with a final line break. */
     static byte[] formatJson(Object value) throws JsonProcessingException {
         return (JSON_WRITER.writeValueAsString(value) + "\n").getBytes(UTF_8);
-    }
-
-    /** Until its control state has caught up, a restarted node may not know that the caller's token was revoked. */
-    private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
-        ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
-        return route.withHandler((request, output) -> {
-            if (log != null && !log.getStatus().isReady()) {
-                throw ProblemType.UNAVAILABLE.createException(
-                        "This node has not caught up since its start; try another");
-            }
-            route.handler().handleRequest(request, output);
-        });
     }
 
     /** No handler is asynchronous, but Jetty reports an aborted response as such, and Javalin then logs an error. */

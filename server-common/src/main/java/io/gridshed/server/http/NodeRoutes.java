@@ -8,39 +8,67 @@ import io.gridshed.client.http.ProblemType;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.console.Session;
+import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The routes that every node has: health, identity, metrics and the OpenAPI description. */
 public final class NodeRoutes {
+    public static final String NOT_CAUGHT_UP_DETAIL = "This node has not caught up since its start; try another";
+
+    /** They say no more than {@code /health/ready} does without a token, and the alerts for a lost quorum need them. */
+    private static final Set<String> READINESS_METRICS = Set.of("gridshed_log_ready", "gridshed_log_leader");
+
+    private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4";
+
     private NodeRoutes() {}
 
     static List<Route> addTo(List<Route> otherRoutes, NodeContext context, Map<String, ReplicatedLog> logs) {
-        List<Route> routes = new ArrayList<>(otherRoutes);
+        List<Route> routes = new ArrayList<>();
+        otherRoutes.forEach(route -> routes.add(requireCaughtUp(route, logs)));
         routes.add(Route.defineRoute("GET", "/health/live", null, "Check that the process answers")
                 .respondWithJson(Health.class, _ -> new Health("live")));
         routes.add(
                 Route.defineRoute("GET", "/health/ready", null, "Check that the node has caught up and knows a leader")
                         .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
+        routes.add(requireCaughtUp(
+                Route.defineRoute(
+                                "GET",
+                                "/v1/node",
+                                Permission.READ_MONITORING,
+                                "Read the node's identity and the state of its logs")
+                        .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)),
+                logs));
+        routes.add(requireCaughtUp(Session.createRoute(context), logs));
         routes.add(Route.defineRoute(
-                        "GET",
-                        "/v1/node",
-                        Permission.READ_MONITORING,
-                        "Read the node's identity and the state of its logs")
-                .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)));
-        routes.add(Session.createRoute(context));
-        routes.add(
-                Route.defineRoute("GET", "/metrics", Permission.READ_MONITORING, "Read the node's Prometheus metrics")
-                        .respondWithStream(
-                                "text/plain; version=0.0.4",
-                                (_, output) -> context.metrics().scrape(output)));
+                        "GET", "/metrics", Permission.READ_MONITORING, "Read the node's Prometheus metrics")
+                .respondWithStream(
+                        METRICS_MEDIA_TYPE,
+                        (_, output) -> context.metrics()
+                                .scrape(output, METRICS_MEDIA_TYPE, isCaughtUp(logs) ? null : READINESS_METRICS)));
         routes.add(
                 Route.defineRoute("GET", "/v1/openapi.json", null, "Read the OpenAPI description of this node's routes")
                         .respondWithJson(JsonNode.class, _ -> OpenApi.describeRoutes(routes)));
         return routes;
+    }
+
+    private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {
+        return route.withHandler((request, output) -> {
+            if (!isCaughtUp(logs)) {
+                throw ProblemType.UNAVAILABLE.createException(NOT_CAUGHT_UP_DETAIL);
+            }
+            route.handler().handleRequest(request, output);
+        });
+    }
+
+    /** Until its control state has caught up, a restarted node may not know that the caller's token was revoked. */
+    private static boolean isCaughtUp(Map<String, ReplicatedLog> logs) {
+        ReplicatedLog log = logs.getOrDefault(LogKind.CENTER.getLogName(), logs.get(LogKind.CONTROL.getLogName()));
+        return log == null || log.getStatus().isReady();
     }
 
     private static Health checkReadiness(NodeInfo node) {

@@ -71,6 +71,12 @@ class HttpServerTest {
                                 }),
                         Route.defineRoute("POST", "/change", Permission.READ_EVENTS, "Answer")
                                 .respondWithJson(String.class, _ -> "second node"),
+                        Route.defineRoute("GET", "/unfinished", Permission.READ_EVENTS, "Fail after the value")
+                                .respondWithStream(MediaTypes.JSON, (_, output) -> {
+                                    output.write("{}".getBytes(UTF_8));
+                                    output.write(" ".repeat(1 << 20).getBytes(UTF_8));
+                                    throw new IllegalStateException("failure after the value");
+                                }),
                         Route.defineRoute("GET", "/truncated", Permission.READ_EVENTS, "Fail late")
                                 .respondWithStream(MediaTypes.CSV, (_, output) -> {
                                     output.write("device_id\na\n".getBytes(UTF_8));
@@ -86,6 +92,13 @@ class HttpServerTest {
         client.close();
         server.close();
         context.close();
+    }
+
+    /** A client that stopped at the end of the value would close its connection instead of reusing it. */
+    @Test
+    void readsAJsonResponseToItsEnd() {
+        assertThatThrownBy(() -> client.sendRequest(ApiRequest.createRequest("GET", "/unfinished"), Object.class))
+                .isInstanceOf(ProblemException.class);
     }
 
     @Test
