@@ -143,10 +143,10 @@ final class VersionPublisher implements AutoCloseable {
                     .withDescription("This node does not lead the readings log, or has too many result requests")
                     .asRuntimeException();
         }
+        // The barriers need only follow the call, so they overlap the computations that are ahead of this one.
+        CompletableFuture.allOf(control.startReadBarrier(), log.readBarrier()).join();
         attemptLock.lock();
         try {
-            control.startReadBarrier().join();
-            log.readBarrier().join();
             if (hasLostVersions(eventId)) {
                 throw Status.FAILED_PRECONDITION
                         .withDescription(
