@@ -3,6 +3,7 @@ package io.gridshed.center;
 import com.google.common.io.Closer;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.log.FilePageStore;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
@@ -14,6 +15,7 @@ import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.PageStore;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** One node of the center: its replica of the log, the loops that reconcile the regions, and the operator API. */
@@ -37,16 +40,21 @@ public final class CenterNode {
         return RunningNode.startNode(context, (_, closer) -> {
             closer.register(RpcServer.startServer(
                     context.node(), context.secrets(), List.of(new WallClockService(context.timeSource())))::close);
-            return startSubsystems(context, closer);
+            return startSubsystems(context, closer, () -> new FilePageStore(context.dataDirectory()));
         });
     }
 
-    /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
+    /** Starts all but the HTTPS server, with the whole state in memory, and registers each subsystem with {@code closer}. */
     public static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
+        return startSubsystems(context, closer, () -> PageStore.IN_MEMORY);
+    }
+
+    private static RunningNode.OperatorApi startSubsystems(
+            NodeContext context, Closer closer, Supplier<PageStore> createPageStore) throws IOException {
         CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
         var resultChains = new ResultVersionChains();
         var stateMachine =
-                new CenterStateMachine(resultChains, context.runtime().getWaiter());
+                new CenterStateMachine(resultChains, context.runtime().getWaiter(), createPageStore);
         ReplicatedLog log = context.startLog(LogKind.CENTER, stateMachine);
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());

@@ -6,6 +6,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.PageStore;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
@@ -24,6 +25,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a {@link CenterState} under a lock, and wakes the threads that wait for it to change. */
@@ -39,13 +41,16 @@ public final class CenterStateMachine implements StateMachine {
     private final SetMultimap<String, Condition> conditionsByRequestId = LinkedHashMultimap.create();
 
     private final TimedWaiter waiter;
+    private final Supplier<PageStore> createPageStore;
     private CenterState state;
 
     public CenterStateMachine(CenterExtension extension) {
-        this(extension, TimedWaiter.SYSTEM);
+        this(extension, TimedWaiter.SYSTEM, () -> PageStore.IN_MEMORY);
     }
 
-    public CenterStateMachine(CenterExtension extension, TimedWaiter waiter) {
+    /** @param createPageStore is called for the first state, and for each restored snapshot */
+    public CenterStateMachine(CenterExtension extension, TimedWaiter waiter, Supplier<PageStore> createPageStore) {
+        this.createPageStore = createPageStore;
         this.extension = extension;
         this.waiter = waiter;
         state = createState();
@@ -126,7 +131,7 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     private CenterState createState() {
-        var created = new CenterState(extension);
+        var created = new CenterState(extension, createPageStore.get());
         created.getOutbox()
                 .setConfirmationListener(
                         requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));

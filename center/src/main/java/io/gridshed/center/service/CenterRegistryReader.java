@@ -80,14 +80,13 @@ final class CenterRegistryReader implements RegistryReader {
     /** Lists the exemptions oldest first. */
     @Override
     public Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter) {
-        long afterNumber = page.getNumericCursor(0);
-        Stream<RestrictionRecord> records = ExemptionService.streamRecordsInForce(replica);
+
+        Stream<RestrictionRecord> records = ExemptionService.streamRecordsInForce(replica, page.getNumericCursor(0));
         // Read after the records, so that none of them can be undelivered without being pending.
         SetMultimap<String, String> pendingRegions =
                 replica.readState(state -> state.getOutbox().findPendingRestrictions());
         return Page.collectPage(
-                records.filter(
-                        record -> record.getRestrictionNumber() > afterNumber && filter.test(record.getRestriction())),
+                records.filter(record -> filter.test(record.getRestriction())),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Checks the rows of a device file one by one, against each other and against the directory. */
 final class DeviceFileParser {
@@ -163,11 +164,11 @@ final class DeviceFileParser {
     }
 
     /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
-    void checkSpellings(List<Restriction> restrictions) {
-        for (Restriction restriction : restrictions) {
+    void checkSpellings(Stream<Restriction> restrictions) {
+        restrictions.forEach(restriction -> {
             restriction.getHomeIdsList().forEach(homeId.spellings()::checkExemptId);
             restriction.getDeviceIdsList().forEach(deviceIdSpellings::checkExemptId);
-        }
+        });
         SpellingCheck.checkDirectory(
                 directory, List.of(deviceIdSpellings, homeId.spellings(), substation.spellings(), feeder.spellings()));
     }

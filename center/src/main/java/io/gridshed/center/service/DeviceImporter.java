@@ -90,9 +90,7 @@ public final class DeviceImporter {
                         regions,
                         programs,
                         replica.readState(CenterState::getDirectory),
-                        ExemptionService.streamRecordsInForce(replica)
-                                .map(RestrictionRecord::getRestriction)
-                                .toList());
+                        ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             }
             var run = new ImportRun(staged, isDryRun, listener);
             if (isDryRun) {

@@ -11,6 +11,8 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.server.registry.RegionViews;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Adds and removes exemptions and operator opt-outs. */
@@ -52,8 +54,16 @@ public final class ExemptionService {
 
     /** Streams the restrictions that are neither removed nor past their end, oldest first. */
     static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica) {
+        return streamRecordsInForce(replica, 0);
+    }
+
+    /** Streams those whose number is above {@code afterNumber}, and reads none of the others. */
+    static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica, long afterNumber) {
         long nowMillis = replica.getEpochMillis();
-        return replica.readCurrentState(state -> state.getRestrictions().listRestrictions()).stream()
+        List<RestrictionRecord> records =
+                replica.readCurrentState(state -> state.getRestrictions().listRestrictions());
+        return IntStream.range(Math.clamp(afterNumber, 0, records.size()), records.size())
+                .mapToObj(records::get)
                 .filter(record -> isInForce(record, nowMillis));
     }
 

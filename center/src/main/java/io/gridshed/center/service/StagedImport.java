@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
 final class StagedImport implements Closeable {
@@ -61,7 +62,7 @@ final class StagedImport implements Closeable {
             List<String> regions,
             Set<String> programs,
             DeviceDirectory directory,
-            List<Restriction> restrictions)
+            Stream<Restriction> restrictions)
             throws IOException {
         var parser = new DeviceFileParser(reader, regions, programs, directory);
         ignoredColumns = reader.getIgnoredColumns();

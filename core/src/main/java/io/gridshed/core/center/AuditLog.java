@@ -6,17 +6,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.center.proto.AuditRecord;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every operator action in order. Each record's hash covers its fields and the previous record's hash. */
 public final class AuditLog {
-    private final List<AuditRecord> records = new ArrayList<>();
+    private record ActionKey(String site, String requestId, long timeMillis) {
+        static ActionKey fromRecord(AuditRecord.Builder record) {
+            return new ActionKey(record.getSite(), record.getRequestId(), record.getTimeMillis());
+        }
+    }
 
-    AuditLog() {}
+    private final RecordList<AuditRecord> records;
+    private final Set<ActionKey> regionalActions = new HashSet<>();
+    private boolean hasRestore;
+
+    AuditLog(PageStore store) {
+        records = new RecordList<>(store, AuditRecord.parser());
+    }
 
     /** Returns the number of records whose sequence is at most {@code sequence}. */
     public int countRecordsUpTo(long sequence) {
@@ -49,12 +60,18 @@ public final class AuditLog {
         return Hashing.sha256().hashString(netstrings, UTF_8).toString();
     }
 
-    /** Returns whether a record has the site, request and time of {@code action}. This scans the log. */
+    /** Returns whether a record has the region, request and time of {@code action}. */
     boolean containsAction(AuditRecord.Builder action) {
-        return records.stream()
-                .anyMatch(record -> record.getTimeMillis() == action.getTimeMillis()
-                        && record.getRequestId().equals(action.getRequestId())
-                        && record.getSite().equals(action.getSite()));
+        return regionalActions.contains(ActionKey.fromRecord(action));
+    }
+
+    boolean containsRestore() {
+        return hasRestore;
+    }
+
+    /** See {@link RecordList#createSnapshot}. */
+    List<AuditRecord> createSnapshot() {
+        return records.createSnapshot();
     }
 
     /** Gives {@code record} the next sequence, unless it has a higher one. */
@@ -62,7 +79,12 @@ public final class AuditLog {
         record.setSequence(Math.max(
                 record.getSequence(), records.isEmpty() ? 1 : records.getLast().getSequence() + 1));
         String previousHash = records.isEmpty() ? "" : records.getLast().getHash();
-        records.add(record.setHash(computeHash(previousHash, record.build())).build());
+        records.appendRecord(
+                record.setHash(computeHash(previousHash, record.build())).build());
+        hasRestore |= record.getAction().equals(CenterState.RESTORE_ACTION);
+        if (!record.getSite().equals(CenterState.CENTER_SITE)) {
+            regionalActions.add(ActionKey.fromRecord(record));
+        }
     }
 
     void restoreRecord(AuditRecord record) {

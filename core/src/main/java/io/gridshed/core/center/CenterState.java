@@ -22,7 +22,6 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.TimePeriod;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,30 +36,40 @@ public final class CenterState {
     public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 3);
     public static final String CENTER_SITE = "center";
 
-    private static final String RESTORE_ACTION = "restore_backup";
+    static final String RESTORE_ACTION = "restore_backup";
     private static final byte[] NO_RESULT = {};
 
     private final CenterExtension extension;
-    private final Map<String, Decision> decisions = new LinkedHashMap<>();
-    private final AuditLog auditLog = new AuditLog();
+    private final RecordMap<Decision> decisions;
+    private final AuditLog auditLog;
     private final EventTable events = new EventTable();
     private final OpenAdrTable openAdr = new OpenAdrTable(events);
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
     private final PolicyTable policies = new PolicyTable(cells, outbox);
-    private final RestrictionCoverage coverage = new RestrictionCoverage(directory);
-    private final RegistryMessages messages = new RegistryMessages(directory, coverage);
+    private final RestrictionCoverage coverage;
+    private final RegistryMessages messages;
 
     /** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
     private int entryVersion = FORMAT.currentVersion();
 
-    private final RestrictionTable restrictions =
-            new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
-    private final Enrollment enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
+    private final RestrictionTable restrictions;
+    private final Enrollment enrollment;
 
     public CenterState(CenterExtension extension) {
+        this(extension, PageStore.IN_MEMORY);
+    }
+
+    /** @param store receives the decisions, audit records and restrictions */
+    public CenterState(CenterExtension extension, PageStore store) {
         this.extension = extension;
+        decisions = new RecordMap<>(store, Decision.parser(), Decision::getRequestId);
+        auditLog = new AuditLog(store);
+        coverage = new RestrictionCoverage(directory, store);
+        messages = new RegistryMessages(directory, coverage);
+        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
+        enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
     }
 
     public EventTable getEvents() {
@@ -96,7 +105,7 @@ public final class CenterState {
     }
 
     public Optional<Decision> findDecision(String requestId) {
-        return Optional.ofNullable(decisions.get(requestId));
+        return decisions.findRecord(requestId);
     }
 
     public RegistryMessages getMessages() {
@@ -152,8 +161,8 @@ public final class CenterState {
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
                 wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
-                wrapAll(List.copyOf(decisions.values()), SnapshotRecord.Builder::setDecision),
-                wrapAll(auditLog.listRecords(0, Integer.MAX_VALUE), SnapshotRecord.Builder::setAuditRecord),
+                wrapAll(decisions.createSnapshot(), SnapshotRecord.Builder::setDecision),
+                wrapAll(auditLog.createSnapshot(), SnapshotRecord.Builder::setAuditRecord),
                 wrapAll(
                         List.of(ByteString.copyFrom(extension.captureSnapshot())),
                         SnapshotRecord.Builder::setExtension));
@@ -179,7 +188,7 @@ public final class CenterState {
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
             case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
-            case DECISION -> decisions.put(record.getDecision().getRequestId(), record.getDecision());
+            case DECISION -> decisions.putRecord(record.getDecision());
             case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
             case EXTENSION -> extension.restoreSnapshot(record.getExtension().toByteArray());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The snapshot record has no known content");
@@ -205,14 +214,13 @@ public final class CenterState {
                 .setDetail(auditDetail));
     }
 
-    /** Returns whether this state has ever been restored from a backup. This scans the audit log. */
+    /** Returns whether this state has ever been restored from a backup. */
     public boolean wasRestored() {
-        return auditLog.listRecords(0, Integer.MAX_VALUE).stream()
-                .anyMatch(record -> record.getAction().equals(RESTORE_ACTION));
+        return auditLog.containsRestore();
     }
 
     private Decision decideOnce(OperatorRequest request, long nowMillis) {
-        Decision earlier = decisions.get(request.getRequestId());
+        Decision earlier = findDecision(request.getRequestId()).orElse(null);
         if (earlier != null) {
             return earlier;
         }
@@ -226,7 +234,7 @@ public final class CenterState {
         // Any other action has a random key that no client knows, so it is never replayed.
         if (request.getIsRepeatable()
                 || request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
-            decisions.put(request.getRequestId(), decision);
+            decisions.putRecord(decision);
         }
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setTimeMillis(nowMillis)

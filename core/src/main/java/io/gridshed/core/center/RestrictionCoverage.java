@@ -1,20 +1,20 @@
 package io.gridshed.core.center;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.IdLists;
+import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -23,36 +23,49 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class RestrictionCoverage {
     private final DeviceDirectory directory;
-    private final Map<String, RestrictionRecord> records = new LinkedHashMap<>();
+    private final RecordMap<RestrictionRecord> records;
 
-    /** The named and retained devices of each restriction that is not removed, if it has any. */
+    /** The named and retained devices of each restriction that is neither removed nor single, if it has any. */
     private final Map<String, RoaringBitmap> devicesById = new TreeMap<>();
 
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnenrolledDevice = LinkedHashMultimap.create();
 
-    RestrictionCoverage(DeviceDirectory directory) {
+    /** The ordinals of the <i>single</i> restrictions: those that name one known device, and have never changed. */
+    private final RoaringBitmap singleOrdinals = new RoaringBitmap();
+    /** By device, the head of a linked list of its single restrictions. A link is an ordinal plus 1, and 0 ends the list. */
+    private final IntColumn firstLinks = new IntColumn();
+
+    private final IntColumn nextLinks = new IntColumn();
+
+    RestrictionCoverage(DeviceDirectory directory, PageStore store) {
+        records = new RecordMap<>(
+                store,
+                RestrictionRecord.parser(),
+                record -> record.getRestriction().getRestrictionId());
         this.directory = directory;
     }
 
     Optional<RestrictionRecord> findRecord(String restrictionId) {
-        return Optional.ofNullable(records.get(restrictionId));
+        return records.findRecord(restrictionId);
     }
 
     List<RestrictionRecord> listRecords() {
-        return List.copyOf(records.values());
+        return records.createSnapshot();
     }
 
     /** Stores {@code record} under the next restriction number. */
     void addRecord(RestrictionRecord.Builder record) {
-        putRecord(record.setRestrictionNumber(records.size() + 1L).build());
+        putRecord(record.setRestrictionNumber(records.getKeyCount() + 1L).build());
     }
 
     void putRecord(RestrictionRecord record) {
         Restriction restriction = record.getRestriction();
         String restrictionId = restriction.getRestrictionId();
-        RestrictionRecord previous = records.put(restrictionId, record);
+        RestrictionRecord previous = findRecord(restrictionId).orElse(null);
+        int ordinal = records.putRecord(record);
         if (previous != null) {
+            singleOrdinals.remove(ordinal);
             devicesById.remove(restrictionId);
             previous.getRestriction().getHomeIdsList().forEach(homeId -> idsByHome.remove(homeId, restrictionId));
             previous.getRestriction()
@@ -68,7 +81,14 @@ final class RestrictionCoverage {
                 .forEach(deviceId -> idsByUnenrolledDevice.put(deviceId, restrictionId));
         RoaringBitmap devices = directory.findDevices(restriction.getDeviceIdsList());
         devices.or(Bitmaps.decodeBitmap(record.getRetainedDevices()));
-        if (!devices.isEmpty()) {
+        if (previous == null
+                && devices.getCardinality() == 1
+                && restriction.getDeviceIdsCount() == 1
+                && record.getRetainedDevices().isEmpty()) {
+            singleOrdinals.add(ordinal);
+            nextLinks.setValue(ordinal, firstLinks.getValue(devices.first()));
+            firstLinks.setValue(devices.first(), ordinal + 1);
+        } else if (!devices.isEmpty()) {
             devicesById.put(restrictionId, devices);
         }
     }
@@ -86,26 +106,43 @@ final class RestrictionCoverage {
 
     /** Returns a new bitmap, which is empty for a removed restriction. */
     RoaringBitmap findCoveredDevices(String restrictionId) {
-        RoaringBitmap devices = directory.findHomeDevices(findRecord(restrictionId)
+        Restriction restriction = findRecord(restrictionId)
                 .filter(record -> !record.getIsRemoved())
                 .orElse(RestrictionRecord.getDefaultInstance())
-                .getRestriction()
-                .getHomeIdsList());
-        devices.or(devicesById.getOrDefault(restrictionId, new RoaringBitmap()));
+                .getRestriction();
+        RoaringBitmap devices = directory.findHomeDevices(restriction.getHomeIdsList());
+        devices.or(
+                singleOrdinals.contains(records.findOrdinal(restrictionId))
+                        ? directory.findDevices(restriction.getDeviceIdsList())
+                        : devicesById.getOrDefault(restrictionId, new RoaringBitmap()));
         return devices;
     }
 
     /** Returns, by directory index, the identifiers of the restrictions that cover each of {@code devices}. */
     SetMultimap<Integer, String> findRestrictionIds(RoaringBitmap devices) {
-        SetMultimap<Integer, String> idsByDevice = LinkedHashMultimap.create();
+        SetMultimap<Integer, String> namingIds = TreeMultimap.create();
         devicesById.forEach((restrictionId, covered) -> {
             if (RoaringBitmap.intersects(covered, devices)) {
-                RoaringBitmap.and(covered, devices).forEach((int index) -> idsByDevice.put(index, restrictionId));
+                RoaringBitmap.and(covered, devices).forEach((int index) -> namingIds.put(index, restrictionId));
             }
         });
-        devices.forEach(
-                (int index) -> idsByDevice.putAll(index, new TreeSet<>(idsByHome.get(directory.getHomeId(index)))));
+        SetMultimap<Integer, String> idsByDevice = LinkedHashMultimap.create();
+        for (int index : devices) {
+            namingIds.putAll(index, listSingleRestrictionIds(index));
+            idsByDevice.putAll(index, namingIds.get(index));
+            idsByDevice.putAll(index, new TreeSet<>(idsByHome.get(directory.getHomeId(index))));
+        }
         return idsByDevice;
+    }
+
+    private List<String> listSingleRestrictionIds(int deviceIndex) {
+        return IntStream.iterate(
+                        firstLinks.getValue(deviceIndex) - 1,
+                        ordinal -> ordinal >= 0,
+                        ordinal -> nextLinks.getValue(ordinal) - 1)
+                .filter(singleOrdinals::contains)
+                .mapToObj(ordinal -> records.getRecord(ordinal).getRestriction().getRestrictionId())
+                .toList();
     }
 
     /** Keeps each device covered by the restrictions of the home that its earlier record names. */
@@ -126,7 +163,7 @@ final class RestrictionCoverage {
 
     /** Takes the devices and homes of {@code uncovered} out of its restriction, and returns what remains. */
     Restriction narrowRecord(Restriction uncovered) {
-        RestrictionRecord record = requireNonNull(records.get(uncovered.getRestrictionId()));
+        RestrictionRecord record = findRecord(uncovered.getRestrictionId()).orElseThrow();
         Restriction whole = record.getRestriction();
         Restriction remaining = whole.toBuilder()
                 .clearDeviceIds()
@@ -145,7 +182,7 @@ final class RestrictionCoverage {
     }
 
     void retainDevices(String restrictionId, RoaringBitmap devices) {
-        RestrictionRecord record = records.get(restrictionId);
+        RestrictionRecord record = findRecord(restrictionId).orElse(null);
         if (record != null && !record.getIsRemoved() && !devices.isEmpty()) {
             RoaringBitmap retained = RoaringBitmap.or(devices, Bitmaps.decodeBitmap(record.getRetainedDevices()));
             putRecord(record.toBuilder()

@@ -53,7 +53,7 @@ public final class RestrictionTable {
         return coverage.findRecord(restrictionId);
     }
 
-    /** Returns all restrictions, removed ones included, oldest first. */
+    /** Returns all restrictions, removed ones included, by number. The list is lazy, and one other thread may read it. */
     public List<RestrictionRecord> listRestrictions() {
         return coverage.listRecords();
     }

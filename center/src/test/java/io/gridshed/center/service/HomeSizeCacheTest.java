@@ -1,0 +1,31 @@
+package io.gridshed.center.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.HomeSizes;
+import io.gridshed.core.region.proto.EventScope;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class HomeSizeCacheTest {
+    private long nowNanos;
+    private int scanCount;
+
+    @ParameterizedTest
+    @CsvSource({"100, 0, 2", "100000, 5, 1", "100000, 7, 2"})
+    void repeatsAScanAfterATimeProportionalToItsSize(long deviceCount, int ageSeconds, int expectedScanCount) {
+        var cache = new HomeSizeCache(() -> nowNanos, (_, _) -> {
+            scanCount++;
+            return new HomeSizes(new DeviceTable(), RoaringBitmap.bitmapOfRange(0, deviceCount));
+        });
+
+        cache.getSizes("north", EventScope.getDefaultInstance());
+        nowNanos = Duration.ofSeconds(ageSeconds).toNanos();
+        cache.getSizes("north", EventScope.getDefaultInstance());
+
+        assertThat(scanCount).isEqualTo(expectedScanCount);
+    }
+}
