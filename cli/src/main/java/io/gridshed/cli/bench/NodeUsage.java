@@ -47,7 +47,8 @@ record NodeUsage(
                                 metrics.findSum("process_resident_memory_bytes").orElse(0.0),
                                 metrics.findMaximum("jvm_gc_pause_seconds_max").orElse(0.0),
                                 metrics.getSum("process_files_open_files"),
-                                metrics.getSum("logback_events_total")));
+                                metrics.findSum("gridshed_logged_messages_total")
+                                        .orElse(0.0)));
             } catch (ProblemException _) {
                 // The report lists a node without figures as a failure.
             }

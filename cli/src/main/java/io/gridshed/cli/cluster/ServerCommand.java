@@ -12,8 +12,6 @@ import io.gridshed.region.RegionNode;
 import io.gridshed.server.cluster.NodeProcesses;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.NodeContext;
-import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
-import io.micrometer.core.instrument.binder.logging.LogbackMetrics;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -62,9 +60,7 @@ public final class ServerCommand implements Callable<Integer> {
         Native.load();
         NodeContext context = NodeContext.openContext(directory, nodeId);
         AutoCloseable node = listener == null ? CenterNode.startNode(context) : RegionNode.startNode(context, listener);
-        // These measure the whole process, and are not needed for the node to start.
-        new LogbackMetrics().bindTo(context.metrics());
-        new JvmGcMetrics().bindTo(context.metrics());
+        ProcessMetrics.registerMetrics(context.metrics());
         Logger logger = LoggerFactory.getLogger(ServerCommand.class);
         logger.info("Started node={} operator_api={}", nodeId, context.node().getOperatorUri());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));
