@@ -73,10 +73,6 @@ final class DatagramBudget {
         wasExhausted |= tokens.getTokenCount() == 0;
     }
 
-    double getRatePerMillisecond() {
-        return rate;
-    }
-
     /** Replies are not confirmed, so nothing would correct a rate that is too low for them. */
     double getReplyRatePerMillisecond() {
         return Math.max(rate, initialRate);

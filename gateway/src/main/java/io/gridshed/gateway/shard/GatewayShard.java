@@ -22,9 +22,11 @@ public final class GatewayShard implements Worker {
 
     private static final int RELEASE_WEIGHT = 128;
     private static final int CURTAILMENT_WEIGHT = 64;
-    private static final int HANDSHAKE_WEIGHT = 16;
+    private static final int HANDSHAKE_WEIGHT = 64;
     private static final int REQUEST_WEIGHT = 2;
     private static final int OFFLINE_PUSH_WEIGHT = 2;
+
+    private static final int MIN_READ_AHEAD_HANDSHAKE_COUNT = BATCH_SIZE / 16;
 
     /** The parts that do the work which a shard schedules. */
     record Handlers(
@@ -60,6 +62,7 @@ public final class GatewayShard implements Worker {
     private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
     private final IntConsumer changeHandler = this::handleShadowChange;
+    private boolean isSaturated;
     private long nowMillis;
 
     GatewayShard(
@@ -129,6 +132,7 @@ public final class GatewayShard implements Worker {
         probes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
+        updateSaturation();
         recorder.publishDigestIfDue(nowMillis);
         if (!barriers.hasCaughtUp()) {
             barriers.requestSyncBarrier();
@@ -140,10 +144,20 @@ public final class GatewayShard implements Worker {
         return startExchanges() > 0 || hadWork;
     }
 
-    /** While confirmations are due, the socket is read in full to find them. */
     @Override
     public boolean isSaturated() {
-        return requestQueue.isOverloaded() && !pushes.hasQueuedPushes();
+        return isSaturated;
+    }
+
+    /** Saturation lasts while the socket delivers full batches, unless reading ahead finds more urgent messages. */
+    private void updateSaturation() {
+        isSaturated = (requestQueue.isOverloaded() || (isSaturated && requestQueue.getTaskCount() > BATCH_SIZE / 2))
+                && !pushes.hasQueuedPushes()
+                && handshakeQueue.getTaskCount() < MIN_READ_AHEAD_HANDSHAKE_COUNT;
+        if (isSaturated) {
+            // A reply that waits less for its barrier is overtaken by fewer repetitions of its request.
+            barriers.requestBarrier();
+        }
     }
 
     /** Requests alone need no pacing, since the link that carried them also carries one reply for each. */

@@ -48,6 +48,10 @@ final class RequestQueue {
         }
     }
 
+    int getTaskCount() {
+        return tasks.size();
+    }
+
     boolean isOverloaded() {
         return getOldestDelayMillis() > MAX_ORDERED_DELAY_MILLIS;
     }

@@ -64,6 +64,7 @@ final class SyncResponder {
     private final TokenBucket replyTokens = new TokenBucket();
 
     private long refillMillis;
+    private boolean wasBatchFull;
 
     SyncResponder(
             GatewayClock clock,
@@ -116,7 +117,7 @@ final class SyncResponder {
         replyTokens.refillTokens(
                 nowMillis - refillMillis,
                 grants.budget().getReplyRatePerMillisecond(),
-                replyTokens.getTokenCount() == 0);
+                wasBatchFull);
         refillMillis = nowMillis;
         if (pendingSyncs.isEmpty()) {
             return false;
@@ -146,6 +147,7 @@ final class SyncResponder {
             }
         }
         replyTokens.spendTokens(handledCount);
+        wasBatchFull = handledCount == allowedCount && !pendingSyncs.isEmpty();
         return handledCount > 0;
     }
 

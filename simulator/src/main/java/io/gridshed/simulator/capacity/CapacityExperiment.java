@@ -119,7 +119,7 @@ public enum CapacityExperiment {
         run.measureCancel(CANCEL_COMMIT_SECONDS, 30);
     }
 
-    /** The links of the homes return in turn, again and again. Each return asks for one sync with each of two nodes. */
+    /** The links of random homes return, again and again. Each return asks for one sync with each of two nodes. */
     private static void runOverload(ExperimentRun run) {
         ModelCell cell = run.cell;
         CapacityParameters parameters = cell.parameters;
@@ -132,7 +132,7 @@ public enum CapacityExperiment {
             for (int index = 0; index < returnCount; index++) {
                 cell.scheduleAction(
                         OVERLOAD_SECONDS * index / returnCount,
-                        cell.homes.get(index % cell.homes.size())::reconnectLink);
+                        cell.homes.get(cell.random.nextInt(cell.homes.size()))::reconnectLink);
             }
             String name = "demand_" + factor;
             cell.runFor(2);

@@ -1,0 +1,61 @@
+package io.gridshed.simulator.capacity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** All durations and rates are those of simulated time. */
+class CapacityExperimentTest {
+    @Test
+    void keepsGoodputUnderOverloadAndRecoversWithinTenSeconds() {
+        Map<String, Double> figures = runExperiment(
+                CapacityExperiment.OVERLOAD,
+                Map.of("node_count", 3, "device_count", 210_000, "shard_cores", 0.3, "scale", 45));
+
+        double peakGoodput = CapacityExperiment.DEMAND_FACTORS.stream()
+                .mapToDouble(factor -> figures.get("demand_" + factor + "_syncs_per_s"))
+                .max()
+                .orElseThrow();
+        assertThat(peakGoodput).isGreaterThan(0.85 * figures.get("capacity_exchanges_per_s"));
+        for (int factor : CapacityExperiment.DEMAND_FACTORS) {
+            String name = "demand_" + factor;
+            assertThat(figures.get(name + "_syncs_per_s")).as(name).isGreaterThan(0.9 * peakGoodput);
+            assertThat(figures.get(name + "_recovered_datagrams_per_s"))
+                    .as(name)
+                    .isLessThan(1.1 * figures.get("idle_datagrams_per_s"));
+            assertThat(figures.get(name + "_end_to_state_p99_s")).as(name).isLessThan(10);
+        }
+    }
+
+    @Test
+    void deliversCommandsAndBacklogInAStormWithALeaderFailure() {
+        Map<String, Double> figures = runExperiment(CapacityExperiment.STORM_BURST, Map.of("scale", 200));
+
+        assertThat(figures.get("event_p95_s")).isLessThan(3);
+        assertThat(figures.get("event_p99_s")).isLessThan(4);
+        assertThat(figures.get("cancel_p99_s")).isLessThan(3);
+        assertThat(figures.get("return_to_state_p95_s")).isLessThan(2.5);
+        assertThat(figures.get("backlog_durable_max_s")).isLessThan(40);
+    }
+
+    @Test
+    void repeatsExactly() {
+        Map<String, Integer> overrides = Map.of("device_count", 10_000, "node_count", 3);
+
+        assertThat(runExperiment(CapacityExperiment.FEEDER_OUTAGE, overrides))
+                .containsKey("cancel_p95_s")
+                .isEqualTo(runExperiment(CapacityExperiment.FEEDER_OUTAGE, overrides));
+    }
+
+    @Test
+    void namesAnUnknownParameter() {
+        assertThatThrownBy(() -> CapacityParameters.parseOverrides(Map.of("nodes", 3)))
+                .hasMessageContainingAll("key=nodes", "node_count");
+    }
+
+    private static Map<String, Double> runExperiment(CapacityExperiment experiment, Map<String, ?> overrides) {
+        return experiment.runExperiment(CapacityParameters.parseOverrides(overrides), _ -> {});
+    }
+}
