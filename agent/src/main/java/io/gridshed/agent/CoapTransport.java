@@ -16,12 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of a device's CoAP sessions when they are due, and takes replies and pushes. */
 final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
+    /** A link flaps if it returns twice within this time. */
+    private static final int FLAP_INTERVAL_MILLIS = 10_000;
+
     final RouterProbe routerProbe;
     private final DeviceCore core;
     private final RetryPolicy retries;
     private final NodeLinks links;
     private final KeepaliveSchedule keepalives;
     private final Handshaker handshaker;
+    private long flapEndMillis = Long.MIN_VALUE;
 
     CoapTransport(DeviceCore core, int connectionId, long nowMillis) {
         this.core = core;
@@ -78,7 +82,11 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     /** The sessions are kept, so that it takes one round trip. */
     @Override
     public void restartExchanges(long nowMillis) {
-        links.restartExchanges(nowMillis);
+        // A burst in progress repeats within one timeout, and a flapping link must not make it faster.
+        if (nowMillis >= flapEndMillis || links.isConnected() || !retries.isInBurst()) {
+            links.restartExchanges(nowMillis);
+        }
+        flapEndMillis = nowMillis + FLAP_INTERVAL_MILLIS;
         routerProbe.resetInterval(nowMillis);
         retries.startBurst();
     }
