@@ -114,10 +114,7 @@ final class SyncResponder {
 
     /** Answers one batch of the syncs whose barrier has completed or timed out. Returns whether there was any. */
     boolean sendReplies(long nowMillis) {
-        replyTokens.refillTokens(
-                nowMillis - refillMillis,
-                grants.budget().getReplyRatePerMillisecond(),
-                wasBatchFull);
+        replyTokens.refillTokens(nowMillis - refillMillis, grants.budget().getReplyRatePerMillisecond(), wasBatchFull);
         refillMillis = nowMillis;
         if (pendingSyncs.isEmpty()) {
             return false;
