@@ -1,5 +1,6 @@
 package io.gridshed.center;
 
+import io.gridshed.core.region.RegionInputs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -430,7 +431,7 @@ class ReconciliationTest {
                         _ -> {});
 
         assertThat(north.appliedChanges)
-                .flatMap(change -> change.getEnrollDevices().getDevicesList())
+                .flatMap(RegionInputs::listEnrolledDevices)
                 .filteredOn(device -> device.getDeviceId().equals("d0"))
                 .last()
                 .extracting(DeviceRecord::getRatedWatts, DeviceRecord::getHomeId, DeviceRecord::getComfortMinimumTenths)

@@ -91,6 +91,10 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         beforeChange.run();
+        if (!awaitSequence(change.getPreviousSequence())) {
+            observer.onError(Status.UNAVAILABLE.asException());
+            return;
+        }
         sendResponse(observer, () -> {
             List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
             synchronized (this) {
@@ -99,6 +103,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                     appliedChanges.addAll(changes.stream()
                             .filter(part -> part.getCenterSequence() > getLastSequence())
                             .toList());
+                    notifyAll();
                 }
             }
             if (changes.stream().anyMatch(RegistryChange::hasAddRestriction)) {
@@ -123,6 +128,17 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                         .setLastRound(RoundStatus.newBuilder()
                                 .setMeasurement(measurement.toBuilder().setCapacityWatts(capacityWatts)))
                         .build());
+    }
+
+    private synchronized boolean awaitSequence(long sequence) {
+        try {
+            for (int waitCount = 0; isReachable && getLastSequence() < sequence && waitCount < 50; waitCount++) {
+                wait(100);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return getLastSequence() >= sequence;
     }
 
     private long getLastSequence() {

@@ -1,5 +1,6 @@
 package io.gridshed.center.reconciliation;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -24,7 +25,8 @@ import java.util.function.Predicate;
  *
  * <p>A region answers an exemption or a release only when it is in effect on the devices, which can take many seconds.
  * The next batch is therefore sent as soon as the previous one is <em>committed</em> there, and the answers are recorded
- * in order as they arrive.
+ * in order as they arrive. Batches with enrollments are sent ahead even of that, so that an import does not pay a round trip for
+ * each. Such a message names its predecessor, and the region holds it until that is applied.
  */
 final class OutboxDeliverer {
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(50);
@@ -32,7 +34,9 @@ final class OutboxDeliverer {
     /** At one batch per {@link #COMMIT_POLL_INTERVAL}, this outlasts the longest wait for devices twice. */
     private static final int MAX_IN_FLIGHT_COUNT = 512;
 
-    private static final int ENROLLMENT_GROUP_SIZE = 8;
+    /** The most messages that the region has yet to commit when one with enrollments is sent, that one included. */
+    private static final int ENROLLMENT_WINDOW_SIZE = 6;
+
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final CenterReplica replica;
@@ -46,6 +50,10 @@ final class OutboxDeliverer {
 
         boolean hasOnlyEnrollments() {
             return items.stream().allMatch(OutboxItem::hasEnrolledDevices);
+        }
+
+        boolean hasEnrollment() {
+            return items.stream().anyMatch(OutboxItem::hasEnrolledDevices);
         }
 
         boolean hasChange(Predicate<RegistryChange> filter) {
@@ -65,16 +73,11 @@ final class OutboxDeliverer {
     void deliverItems() {
         Deque<Attempt> inFlight = new ArrayDeque<>();
         do {
-            boolean canSend = replica.readState(state -> canSendBatch(state, inFlight));
-            if (isRecordDue(inFlight, canSend)) {
+            replica.awaitCondition(IDLE_TIMEOUT, state -> isRecordDue(inFlight) || canSendBatch(state, inFlight));
+            if (isRecordDue(inFlight)) {
                 recordDeliveries(inFlight);
-            } else if (!canSend) {
-                replica.awaitCondition(
-                        IDLE_TIMEOUT,
-                        state -> isRecordDue(inFlight, /* canSend= */ false) || canSendBatch(state, inFlight));
-            } else if (inFlight.isEmpty() || pollCommit(inFlight.getLast())) {
-                sendBatch(inFlight);
             }
+            sendBatches(inFlight);
         } while (!inFlight.isEmpty());
     }
 
@@ -91,20 +94,47 @@ final class OutboxDeliverer {
         return inFlight.isEmpty() ? 0 : inFlight.getLast().batch().getLastSequence();
     }
 
-    /** While more items wait, enrollments are recorded in groups, so that the region does not wait for each record. */
-    private static boolean isRecordDue(Deque<Attempt> inFlight, boolean canSend) {
-        return !inFlight.isEmpty()
-                && inFlight.getFirst().answer().isDone()
-                && (!canSend
-                        || inFlight.size() >= ENROLLMENT_GROUP_SIZE
-                        || !inFlight.stream()
-                                .allMatch(attempt -> attempt.batch().hasOnlyEnrollments()));
+    private static boolean isRecordDue(Deque<Attempt> inFlight) {
+        return !inFlight.isEmpty() && inFlight.getFirst().answer().isDone();
+    }
+
+    /** Sends one batch, or up to a window of batches with enrollments, unless the region has too much to commit. */
+    private void sendBatches(Deque<Attempt> inFlight) {
+        for (int sentCount = 0;
+                sentCount < ENROLLMENT_WINDOW_SIZE && replica.readState(state -> canSendBatch(state, inFlight));
+                sentCount++) {
+            Batch batch = readNextBatch(inFlight);
+            int windowSize = batch.hasEnrollment() ? ENROLLMENT_WINDOW_SIZE : 1;
+            if (inFlight.size() >= windowSize && !pollCommit(Iterables.get(inFlight.reversed(), windowSize - 1))) {
+                // The region holds every message behind one that has failed.
+                inFlight.stream().filter(attempt -> attempt.answer().isDone()).forEach(this::awaitAcceptance);
+                return;
+            }
+            if (!batch.hasEnrollment()) {
+                // The message takes the items that have arrived during the wait.
+                sendBatch(readNextBatch(inFlight), inFlight);
+                return;
+            }
+            sendBatch(batch, inFlight);
+        }
+    }
+
+    private Batch readNextBatch(Deque<Attempt> inFlight) {
+        return replica.readState(state -> new Batch(
+                state.getOutbox().listNextBatch(link.getRegion(), getSentSequence(inFlight)),
+                state.getCells().getFence(link.getRegion())));
+    }
+
+    private ControlResult awaitAcceptance(Attempt attempt) {
+        ControlResult result = Futures.awaitResult(attempt.answer());
+        RejectedChangeException.checkAccepted(link.getRegion(), result);
+        return result;
     }
 
     /** Returns whether the cell has committed {@code attempt}, after waiting briefly for its answer. */
     private boolean pollCommit(Attempt attempt) {
         if (replica.awaitCondition(COMMIT_POLL_INTERVAL, _ -> attempt.answer().isDone())) {
-            RejectedChangeException.checkAccepted(link.getRegion(), Futures.awaitResult(attempt.answer()));
+            awaitAcceptance(attempt);
             return true;
         }
         Batch batch = attempt.batch();
@@ -116,10 +146,7 @@ final class OutboxDeliverer {
                 && status.getLastCenterSequence() >= batch.getLastSequence();
     }
 
-    private void sendBatch(Deque<Attempt> inFlight) {
-        Batch batch = replica.readState(state -> new Batch(
-                state.getOutbox().listNextBatch(link.getRegion(), getSentSequence(inFlight)),
-                state.getCells().getFence(link.getRegion())));
+    private void sendBatch(Batch batch, Deque<Attempt> inFlight) {
         if (batch.items().isEmpty()) {
             return;
         }
@@ -133,7 +160,7 @@ final class OutboxDeliverer {
                 : replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
         // If a record has changed meanwhile, the next iteration builds the message again.
         if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
-            CompletableFuture<ControlResult> answer = link.applyChange(message);
+            CompletableFuture<ControlResult> answer = link.applyChange(message.toBuilder().setPreviousSequence(getSentSequence(inFlight)).build());
             var _ = answer.whenComplete((_, _) -> replica.signalChange());
             inFlight.addLast(new Attempt(batch, answer));
         }
@@ -145,8 +172,7 @@ final class OutboxDeliverer {
         ControlResult result;
         do {
             attempt = inFlight.removeFirst();
-            result = Futures.awaitResult(attempt.answer());
-            RejectedChangeException.checkAccepted(link.getRegion(), result);
+            result = awaitAcceptance(attempt);
         } while (!attempt.batch().hasChange(RegistryChange::hasReleaseDevices)
                 && !inFlight.isEmpty()
                 && inFlight.getFirst().answer().isDone());

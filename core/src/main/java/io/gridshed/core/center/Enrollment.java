@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.PackedRecords;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -74,7 +75,9 @@ final class Enrollment {
         List<TransferRecord> returning = new ArrayList<>();
         List<String> skippedIds = new ArrayList<>();
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
-        for (DeviceRecord device : batch.getDevicesList()) {
+        List<DeviceRecord> devices = new ArrayList<>(batch.getDevicesList());
+        batch.getPackedDevicesList().forEach(packed -> devices.addAll(PackedRecords.decodeRecords(packed)));
+        for (DeviceRecord device : devices) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {
                 enrolled.add(addDevice(

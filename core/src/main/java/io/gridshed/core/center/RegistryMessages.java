@@ -1,12 +1,12 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.device.PackedRecords;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryBatch;
@@ -67,11 +67,12 @@ public final class RegistryMessages {
     private RegistryChange createChange(OutboxItem item) {
         RegistryChange.Builder change = item.getChange().toBuilder().setCenterSequence(item.getSequence());
         if (item.hasEnrolledDevices()) {
-            EnrollDevices.Builder enrollment = change.getEnrollDevicesBuilder();
+            var enrollment = new PackedRecords.Encoder();
             for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
-                enrollment.addDevices(directory.getRecord(index));
+                enrollment.addRecord(directory.getRecord(index));
             }
-            Outbox.listCommittedRecords(item).forEach(record -> enrollment.addDevices(raiseKeyGeneration(record)));
+            Outbox.listCommittedRecords(item).forEach(record -> enrollment.addRecord(raiseKeyGeneration(record)));
+            change.setEnrollPackedDevices(enrollment.toByteString());
         } else if (item.hasRedirectedDevices()) {
             change.setRedirectDevices(createRedirects(item));
         } else if (item.hasAdoption()) {

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.device.PackedRecords;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
@@ -95,6 +96,13 @@ public final class RegionInputs {
                 restriction.getEventId());
     }
 
+    /** Returns the records that {@code change} enrolls, in either form. */
+    public static List<DeviceRecord> listEnrolledDevices(RegistryChange change) {
+        return change.hasEnrollPackedDevices()
+                ? PackedRecords.decodeRecords(change.getEnrollPackedDevices())
+                : change.getEnrollDevices().getDevicesList();
+    }
+
     static void checkEntry(ControlEntry entry) {
         checkTime("time_millis", entry.getTimeMillis());
         switch (entry.getEntryCase()) {
@@ -134,7 +142,7 @@ public final class RegionInputs {
         checkRange("center_sequence", change.getCenterSequence(), 1, Long.MAX_VALUE);
         switch (change.getChangeCase()) {
             case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
-            case ENROLL_DEVICES -> change.getEnrollDevices().getDevicesList().forEach(RegionInputs::checkDeviceRecord);
+            case ENROLL_DEVICES, ENROLL_PACKED_DEVICES -> listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case RESTORE_ADOPTIONS ->
                 change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);

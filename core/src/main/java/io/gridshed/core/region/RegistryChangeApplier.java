@@ -76,8 +76,8 @@ final class RegistryChangeApplier {
         switch (change.getChangeCase()) {
             case SET_EPOCH -> result.mergeFrom(setEpoch(change.getSetEpoch()));
             case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
-            case ENROLL_DEVICES -> {
-                List<DeviceRecord> devices = change.getEnrollDevices().getDevicesList();
+            case ENROLL_DEVICES, ENROLL_PACKED_DEVICES -> {
+                List<DeviceRecord> devices = RegionInputs.listEnrolledDevices(change);
                 if (formatVersion > 1) {
                     new RestrictionApplier(data, context).resetLocalOptOuts(devices);
                 }

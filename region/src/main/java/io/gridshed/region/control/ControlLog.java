@@ -53,6 +53,7 @@ public final class ControlLog implements ControlPlane {
     private final RegionStateMachine state;
     private final RegionClock clock;
     private final EffectTracker effects;
+    private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
     private CompletableFuture<?> optOutAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> timeAppend = CompletableFuture.completedFuture(null);
@@ -68,6 +69,7 @@ public final class ControlLog implements ControlPlane {
         this.state = state;
         this.clock = clock;
         effects = new EffectTracker(state, observations, timeSource);
+        sequenceGate = new SequenceGate(() -> state.getHeader().getLastCenterSequence(), timeSource::getMonotonicNanos);
     }
 
     @Override
@@ -138,7 +140,10 @@ public final class ControlLog implements ControlPlane {
 
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
     public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
-        CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setRegistryChange(change));
+        CompletableFuture<ControlResult> commit = sequenceGate
+                .awaitSequence(change.getPreviousSequence())
+                .thenCompose(_ -> appendEntry(entry -> entry.setRegistryChange(change)))
+                .whenComplete((_, _) -> sequenceGate.completeDueWaits());
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
         if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
             return commit;
@@ -174,6 +179,7 @@ public final class ControlLog implements ControlPlane {
     /** Completes acknowledgements, commits queued opt-outs and, on the leader, commits whatever time has made due. */
     public void runMaintenance() {
         effects.completeDueWaits();
+        sequenceGate.completeDueWaits();
         if (!isClockValid()) {
             return;
         }

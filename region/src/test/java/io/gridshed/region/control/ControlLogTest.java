@@ -57,6 +57,29 @@ class ControlLogTest {
     }
 
     @Test
+    void holdsChangeThatOvertakesItsPredecessor() {
+        var overtaking = control.applyRegistryChange(
+                createEnrollment(9, 5).toBuilder().setPreviousSequence(7).build());
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(state.getRegistry().getDeviceCount()).isEqualTo(3);
+
+        assertThat(control.applyRegistryChange(createEnrollment(7, 4)).join().getAddedCount()).isEqualTo(1);
+
+        assertThat(overtaking).isCompletedWithValueMatching(result -> result.getAddedCount() == 1);
+    }
+
+    @Test
+    void dropsChangeWhosePredecessorNeverArrives() {
+        var overtaking = control.applyRegistryChange(
+                createEnrollment(9, 5).toBuilder().setPreviousSequence(7).build());
+
+        advanceTime(SequenceGate.TIMEOUT.plusSeconds(1));
+
+        assertThat(overtaking).isCompletedExceptionally();
+        assertThat(state.getHeader().getLastCenterSequence()).isEqualTo(2);
+    }
+
+    @Test
     void releasesAtOnceButAcknowledgesCancelAfterSendWindow() {
         var acknowledgement =
                 control.deliverEvent(SPEC.toBuilder().setIsCancelled(true).build());
