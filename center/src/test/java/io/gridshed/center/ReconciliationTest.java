@@ -1,6 +1,5 @@
 package io.gridshed.center;
 
-import io.gridshed.core.region.RegionInputs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +33,7 @@ import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;

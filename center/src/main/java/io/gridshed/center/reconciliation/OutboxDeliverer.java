@@ -160,7 +160,9 @@ final class OutboxDeliverer {
                 : replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
         // If a record has changed meanwhile, the next iteration builds the message again.
         if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
-            CompletableFuture<ControlResult> answer = link.applyChange(message.toBuilder().setPreviousSequence(getSentSequence(inFlight)).build());
+            CompletableFuture<ControlResult> answer = link.applyChange(message.toBuilder()
+                    .setPreviousSequence(getSentSequence(inFlight))
+                    .build());
             var _ = answer.whenComplete((_, _) -> replica.signalChange());
             inFlight.addLast(new Attempt(batch, answer));
         }

@@ -4,24 +4,22 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.gridshed.center.service.DeviceRows.Change;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.protocol.message.DeviceType;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
-/** Checks the rows of a device file one by one, against each other and against the directory. */
+/** Checks each row of a device file by itself and against the directory. {@link DeviceIdentifierCheck} compares the rows. */
 final class DeviceFileParser {
     static final List<String> REQUIRED_COLUMNS = List.of("device_id", "region", "device_type", "rated_kw");
 
@@ -43,16 +41,14 @@ final class DeviceFileParser {
             "meter_min_kw", DeviceRecord.METER_EXPORT_LIMIT_WATTS_FIELD_NUMBER,
             "meter_max_kw", DeviceRecord.METER_IMPORT_LIMIT_WATTS_FIELD_NUMBER);
 
-    private static final int MAX_LABEL_COUNT = 1_000_000;
     private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
 
     private final CsvReader reader;
     private final List<String> regions;
     private final Set<String> programs;
     private final DeviceDirectory directory;
-    private final Set<String> releasingRegions = new TreeSet<>();
-    private final DeviceIdTable seenIds = new DeviceIdTable();
-    private final IntColumn lineNumbers = new IntColumn();
+    private final int initialDeviceCount;
+    private final DeviceRows rows = new DeviceRows();
     private final Column deviceId;
     private final Column region;
     private final Column deviceType;
@@ -63,52 +59,52 @@ final class DeviceFileParser {
     private final GroupColumn program;
     private final ComfortColumns comfort;
     private final EligibilityColumns eligibility;
-    private final SpellingCheck deviceIdSpellings;
     private final MeteringColumns metering;
 
-    enum Change {
-        NEW,
-        UPDATED,
-        UNCHANGED
-    }
-
-    record Row(String region, DeviceRecord device, Change change) {}
+    /**
+     * What the rows are checked against.
+     *
+     * @param initialDeviceCount the size of the directory before the first row. A device that another import adds later is new in
+     *     every row, so that its rows are compared with each other.
+     */
+    record Registry(List<String> regions, Set<String> programs, DeviceDirectory directory, int initialDeviceCount) {}
 
     /** An optional column that names a group of devices. */
-    private record GroupColumn(Column column, SpellingCheck spellings, int maxNameCount) {
-        GroupColumn(CsvReader reader, String name, Function<DeviceRecord, String> getEnrolledName, int maxNameCount) {
-            this(reader.getColumn(name), new SpellingCheck(reader, name, getEnrolledName), maxNameCount);
+    private record GroupColumn(CsvReader reader, Column column, SpellingCheck.Batch newNames) {
+        GroupColumn(CsvReader reader, String name, SpellingCheck.Batch newNames) {
+            this(reader, reader.getColumn(name), newNames);
         }
 
         String parseName(String enrolledName) {
             String name = column.isPresent() ? readName(column) : enrolledName;
             if (!name.equals(enrolledName)) {
-                spellings.addId(name);
-                if (spellings.getIdCount() > maxNameCount) {
-                    throw column.createError("exceeds the limit of " + maxNameCount + " different values");
-                }
+                newNames.addId(name, reader.getLineNumber());
             }
             return name;
         }
     }
 
-    DeviceFileParser(CsvReader reader, List<String> regions, Set<String> programs, DeviceDirectory directory) {
-        this.programs = programs;
+    DeviceFileParser(CsvReader reader, Registry registry) {
         this.reader = reader;
-        this.regions = regions;
-        this.directory = directory;
+        programs = registry.programs();
+        regions = registry.regions();
+        directory = registry.directory();
+        initialDeviceCount = registry.initialDeviceCount();
         deviceId = reader.getColumn("device_id");
         region = reader.getColumn("region");
         deviceType = reader.getColumn("device_type");
         ratedKw = reader.getColumn("rated_kw");
-        homeId = new GroupColumn(reader, "home_id", DeviceRecord::getHomeId, Integer.MAX_VALUE);
-        substation = new GroupColumn(reader, "substation", DeviceRecord::getSubstation, MAX_LABEL_COUNT);
-        feeder = new GroupColumn(reader, "feeder", DeviceRecord::getFeeder, MAX_LABEL_COUNT);
-        program = new GroupColumn(reader, "program", DeviceRecord::getProgram, MAX_LABEL_COUNT);
+        homeId = new GroupColumn(reader, "home_id", rows.newHomeIds);
+        substation = new GroupColumn(reader, "substation", rows.newSubstations);
+        feeder = new GroupColumn(reader, "feeder", rows.newFeeders);
+        program = new GroupColumn(reader, "program", rows.newPrograms);
         comfort = new ComfortColumns(reader);
         metering = new MeteringColumns(reader);
         eligibility = new EligibilityColumns(reader);
-        deviceIdSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
+    }
+
+    /** Refuses a misnamed column, and returns the numbers of the record fields whose columns the file lacks. */
+    List<Integer> checkHeader() {
         reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
         reader.checkNoNearMiss("substation", "substation");
         reader.checkNoNearMiss("feeder", "feeder|circuit");
@@ -119,69 +115,59 @@ final class DeviceFileParser {
         reader.checkNoNearMiss("meter_min_kw", "^metermin|exportlimit");
         reader.checkNoNearMiss("meter_max_kw", "^metermax|importlimit");
         reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
-    }
-
-    /** Parses the reader's current row. A column that the file lacks keeps the value of an enrolled device. */
-    Row parseRow() {
-        eligibility.checkRow();
-        String id = parseDeviceId();
-        String regionName = parseRegion();
-        int index = directory.findDeviceIndex(id);
-        if (index == DeviceIdTable.NOT_FOUND) {
-            deviceIdSpellings.addId(id);
-            return new Row(
-                    regionName,
-                    parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)),
-                    Change.NEW);
-        }
-        DeviceRecord enrolled = directory.getRecord(index);
-        DeviceRecord device = parseAttributes(enrolled.toBuilder());
-        if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
-            releasingRegions.add(directory.getRegion(index));
-        }
-        String currentRegion = directory.getFinalRegion(index);
-        if (currentRegion.isEmpty()) {
-            return new Row(regionName, device, Change.NEW);
-        }
-        if (!currentRegion.equals(regionName)) {
-            throw region.createError("differs from the region of device_id='%s', which is %s; use 'device move'"
-                    .formatted(id, currentRegion));
-        }
-        return new Row(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
-    }
-
-    /** Returns the regions that have yet to release a device of the rows so far, and may command it until then. */
-    Set<String> getReleasingRegions() {
-        return releasingRegions;
-    }
-
-    /** Returns the numbers of the record fields whose columns the file lacks. */
-    List<Integer> listRetainedFields() {
         return List.copyOf(Maps.filterKeys(
                         FIELD_BY_OPTIONAL_COLUMN,
                         name -> !reader.getColumn(name).isPresent())
                 .values());
     }
 
-    /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
-    void checkSpellings(Stream<Restriction> restrictions) {
-        restrictions.forEach(restriction -> {
-            restriction.getHomeIdsList().forEach(homeId.spellings()::checkExemptId);
-            restriction.getDeviceIdsList().forEach(deviceIdSpellings::checkExemptId);
-        });
-        SpellingCheck.checkDirectory(
-                directory, List.of(deviceIdSpellings, homeId.spellings(), substation.spellings(), feeder.spellings()));
+    /** Parses the reader's rows up to the first defect. */
+    DeviceRows parseRows() throws IOException {
+        try {
+            while (reader.nextRow()) {
+                parseRow();
+            }
+        } catch (InvalidInputException e) {
+            rows.defect = e;
+        }
+        rows.lastLineNumber = reader.getLineNumber();
+        return rows;
     }
 
-    private String parseDeviceId() {
+    /** A column that the file lacks keeps the value of an enrolled device. */
+    private void parseRow() {
+        eligibility.checkRow();
         String id = checkIdentifier(deviceId, deviceId.getText());
-        int earlierCount = seenIds.getCount();
-        int position = seenIds.addId(id);
-        if (position < earlierCount) {
-            throw deviceId.createError("is also on line " + lineNumbers.getValue(position));
+        String regionName = parseRegion();
+        int index = directory.findDeviceIndex(id);
+        if (index == DeviceIdTable.NOT_FOUND || index >= initialDeviceCount) {
+            rows.newDeviceIds.addId(id, reader.getLineNumber());
+            rows.addRow(
+                    regionName,
+                    parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)),
+                    Change.NEW);
+        } else {
+            parseEnrolledDevice(index, regionName);
         }
-        lineNumbers.setValue(position, Math.toIntExact(reader.getLineNumber()));
-        return id;
+    }
+
+    private void parseEnrolledDevice(int index, String regionName) {
+        rows.directoryIndexes.add(index);
+        rows.directoryIndexLineNumbers.add(Math.toIntExact(reader.getLineNumber()));
+        DeviceRecord enrolled = directory.getRecord(index);
+        DeviceRecord device = parseAttributes(enrolled.toBuilder());
+        if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
+            rows.releasingRegions.add(directory.getRegion(index));
+        }
+        String currentRegion = directory.getFinalRegion(index);
+        if (currentRegion.isEmpty()) {
+            rows.addRow(regionName, device, Change.NEW);
+        } else if (currentRegion.equals(regionName)) {
+            rows.addRow(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
+        } else {
+            throw region.createError("differs from the region of device_id='%s', which is %s; use 'device move'"
+                    .formatted(device.getDeviceId(), currentRegion));
+        }
     }
 
     private String parseRegion() {

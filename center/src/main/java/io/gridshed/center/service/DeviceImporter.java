@@ -112,7 +112,7 @@ public final class DeviceImporter {
         private long lastReportNanos = context.timeSource().getMonotonicNanos();
         private @Nullable String conflict;
 
-        private record Append(int deviceCount, CompletableFuture<AppliedEntry> result) {}
+        private record Append(String region, int deviceCount, CompletableFuture<AppliedEntry> result) {}
 
         ImportRun(StagedImport staged, boolean isDryRun, ReportListener listener) {
             this.staged = staged;
@@ -127,8 +127,8 @@ public final class DeviceImporter {
                     "import_devices",
                     new AuditDetail(
                             fileName,
-                            staged.getRowCount(DeviceFileParser.Change.NEW),
-                            staged.getRowCount(DeviceFileParser.Change.UPDATED)));
+                            staged.getRowCount(DeviceRows.Change.NEW),
+                            staged.getRowCount(DeviceRows.Change.UPDATED)));
             try {
                 commitBatches(requestId);
             } catch (LogUnavailableException | OutcomeUnknownException e) {
@@ -160,17 +160,19 @@ public final class DeviceImporter {
 
         private void commitBatches(String requestId) throws IOException {
             Deque<Append> inFlight = new ArrayDeque<>();
-            var pacer = new ImportPacer(
-                    replica, regions.stream().map(links::getLink).toList(), settings.quoteTimeout());
+            var pacer = new ImportPacer(replica, links, settings.quoteTimeout());
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
                 if (inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT) {
-                    awaitCommit(inFlight.removeFirst());
-                    pacer.awaitRegions();
+                    awaitCommit(inFlight.getFirst());
+                    pacer.recordBatch(inFlight.removeFirst().region());
                 }
-                var entry = CenterEntry.newBuilder()
-                        .setImportDevices(
-                                batch.get().toBuilder().setRequestId(requestId).setMinKeyGeneration(minKeyGeneration));
-                inFlight.addLast(new Append(batch.get().getDevicesCount(), replica.appendEntryAsync(entry)));
+                var content = batch.get().content().toBuilder()
+                        .setRequestId(requestId)
+                        .setMinKeyGeneration(minKeyGeneration);
+                inFlight.addLast(new Append(
+                        content.getRegion(),
+                        batch.get().deviceCount(),
+                        replica.appendEntryAsync(CenterEntry.newBuilder().setImportDevices(content))));
             }
             for (Append append : inFlight) {
                 awaitCommit(append);
@@ -218,9 +220,9 @@ public final class DeviceImporter {
                     detail,
                     isDryRun,
                     staged.getRowCount(),
-                    staged.getRowCount(DeviceFileParser.Change.NEW),
-                    staged.getRowCount(DeviceFileParser.Change.UPDATED),
-                    staged.getRowCount(DeviceFileParser.Change.UNCHANGED),
+                    staged.getRowCount(DeviceRows.Change.NEW),
+                    staged.getRowCount(DeviceRows.Change.UPDATED),
+                    staged.getRowCount(DeviceRows.Change.UNCHANGED),
                     committedCount,
                     state.getOutbox().countItems(regions, lastSequence),
                     staged.getRowCountByRegion(),

@@ -2,13 +2,13 @@ package io.gridshed.center.service;
 
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.core.center.CenterState;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -17,32 +17,32 @@ import java.util.function.Predicate;
  * token's revocation waits for every batch before it. A region that is cut off or stalled is not waited for.
  */
 final class ImportPacer {
-    private static final int MAX_LEAD_BATCH_COUNT = 4;
+    private static final int MAX_LEAD_BATCH_COUNT = 5;
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final CenterReplica replica;
-    private final List<RegionLink> links;
+    private final RegionLinks links;
     private final Duration stallTimeout;
-    private final Deque<Long> batchSequences = new ArrayDeque<>();
+    private final Map<String, Deque<Long>> batchSequencesByRegion = new HashMap<>();
     private final Map<String, Long> stalledSequencesByRegion = new HashMap<>();
 
-    ImportPacer(CenterReplica replica, List<RegionLink> links, Duration stallTimeout) {
+    ImportPacer(CenterReplica replica, RegionLinks links, Duration stallTimeout) {
         this.stallTimeout = stallTimeout;
         this.replica = replica;
         this.links = links;
     }
 
-    /** Call this after each batch has committed at the center. */
-    void awaitRegions() {
-        batchSequences.addLast(replica.readState(state -> state.getOutbox().getLastSequence()));
-        if (batchSequences.size() > MAX_LEAD_BATCH_COUNT) {
-            long sequence = batchSequences.removeFirst();
-            links.forEach(link -> awaitRegion(link, sequence));
+    /** Call this after each batch of {@code region} has committed at the center. */
+    void recordBatch(String region) {
+        Deque<Long> sequences = batchSequencesByRegion.computeIfAbsent(region, _ -> new ArrayDeque<>());
+        sequences.addLast(replica.readState(state -> state.getOutbox().getLastSequence()));
+        if (sequences.size() > MAX_LEAD_BATCH_COUNT) {
+            awaitRegion(links.getLink(region), sequences.removeFirst());
         }
     }
 
-    /** Asks the region, because an item that it has committed stays in the outbox while an earlier one waits for devices. */
+    /** Also asks the region, because an item that it has committed stays in the outbox while an earlier one waits for devices. */
     private void awaitRegion(RegionLink link, long sequence) {
         Predicate<CenterState> isCommitted = state -> state.getOutbox()
                 .findNextItem(link.getRegion(), getCommittedSequence(link))
@@ -51,13 +51,13 @@ final class ImportPacer {
         long startNanos = replica.getTimeSource().getMonotonicNanos();
         while (!link.isCutOff()
                 && stalledSequencesByRegion.getOrDefault(link.getRegion(), -1L) != getCommittedSequence(link)
-                && !replica.readState(isCommitted::test)) {
+                && !replica.awaitCondition(POLL_INTERVAL, isCommitted)) {
             try {
                 link.fetchStatus();
             } catch (StatusRuntimeException _) {
                 return;
             }
-            if (!replica.awaitCondition(POLL_INTERVAL, isCommitted)
+            if (!replica.readState(isCommitted::test)
                     && replica.getTimeSource().getMonotonicNanos() - startNanos > stallTimeout.toNanos()) {
                 stalledSequencesByRegion.put(link.getRegion(), getCommittedSequence(link));
             }

@@ -3,53 +3,49 @@ package io.gridshed.center.service;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.util.concurrent.Futures;
 import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.ParallelCsvParser;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.proto.Restriction;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
 final class StagedImport implements Closeable {
-    /** A record has five identifiers of up to 64 bytes and five numbers, so a batch is below the limit of a log entry. */
+    /** A valid record is packed in at most 360 bytes, so a batch is below the limit of a log entry. */
     private static final int MAX_BATCH_DEVICE_COUNT = 8000;
 
-    private static final int MAX_QUEUED_WRITE_COUNT = 4;
     private static final long MAX_ROW_COUNT = 25_000_000;
 
     private final SeekableByteChannel file;
-    private final Map<String, DeviceBatch.Builder> partialBatches = new TreeMap<>();
-    private final Deque<Integer> batchSizes = new ArrayDeque<>();
+    private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
+    private final Deque<BatchSize> batchSizes = new ArrayDeque<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
-    private final long[] rowCountByChange = new long[DeviceFileParser.Change.values().length];
-
-    /** Serializes and writes one batch while the caller checks the rows of the next. */
-    private final ExecutorService writer = Executors.newFixedThreadPool(
-            1, Thread.ofVirtual().name("import-writer").factory());
-
-    private final Deque<Future<Integer>> writes = new ArrayDeque<>();
-    private long rowCount;
-    private Set<String> releasingRegions = Set.of();
+    private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
+    private final Set<String> releasingRegions = new TreeSet<>();
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
+
+    record Batch(DeviceBatch content, int deviceCount) {}
+
+    private record PartialBatch(DeviceBatch.Builder content, int deviceCount) {}
+
+    private record BatchSize(int byteCount, int deviceCount) {}
 
     /** @param file empty; this object closes it */
     StagedImport(SeekableByteChannel file) {
@@ -64,49 +60,46 @@ final class StagedImport implements Closeable {
             DeviceDirectory directory,
             Stream<Restriction> restrictions)
             throws IOException {
-        var parser = new DeviceFileParser(reader, regions, programs, directory);
+        var registry = new DeviceFileParser.Registry(regions, programs, directory, directory.getDeviceCount());
+        retainedFields = new DeviceFileParser(reader, registry).checkHeader();
         ignoredColumns = reader.getIgnoredColumns();
-        retainedFields = parser.listRetainedFields();
-        while (reader.nextRow()) {
-            if (getRowCount() == MAX_ROW_COUNT) {
-                throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
+        var identifiers = new DeviceIdentifierCheck(reader, directory);
+        ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), rows -> {
+            identifiers.checkRows(rows);
+            if (rows.defect != null) {
+                throw rows.defect;
             }
-            DeviceFileParser.Row row = parser.parseRow();
-            rowCountByRegion.merge(row.region(), 1L, Long::sum);
-            rowCountByChange[row.change().ordinal()]++;
-            rowCount++;
-            if (row.change() != DeviceFileParser.Change.UNCHANGED) {
-                addDevice(row.region(), row.device());
+            addRows(rows);
+            if (getRowCount() > MAX_ROW_COUNT) {
+                throw reader.createError(
+                        rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
-        }
+        });
         if (getRowCount() == 0) {
             throw reader.createError("no device follows the header");
         }
-        parser.checkSpellings(restrictions);
-        releasingRegions = parser.getReleasingRegions();
+        identifiers.checkRegistry(restrictions);
         for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
-        }
-        while (!writes.isEmpty()) {
-            awaitOldestWrite();
         }
         file.position(0);
     }
 
-    Optional<DeviceBatch> readNextBatch() throws IOException {
+    Optional<Batch> readNextBatch() throws IOException {
         if (batchSizes.isEmpty()) {
             return Optional.empty();
         }
-        byte[] batch = new byte[batchSizes.removeFirst()];
+        BatchSize size = batchSizes.removeFirst();
+        byte[] batch = new byte[size.byteCount()];
         ByteStreams.readFully(Channels.newInputStream(file), batch);
-        return Optional.of(DeviceBatch.parseFrom(batch));
+        return Optional.of(new Batch(DeviceBatch.parseFrom(batch), size.deviceCount()));
     }
 
     long getRowCount() {
-        return rowCount;
+        return Arrays.stream(rowCountByChange).sum();
     }
 
-    long getRowCount(DeviceFileParser.Change change) {
+    long getRowCount(DeviceRows.Change change) {
         return rowCountByChange[change.ordinal()];
     }
 
@@ -124,32 +117,44 @@ final class StagedImport implements Closeable {
 
     @Override
     public void close() throws IOException {
-        writer.close();
         file.close();
     }
 
-    private void addDevice(String region, DeviceRecord device) throws IOException {
-        DeviceBatch.Builder batch = partialBatches.computeIfAbsent(
-                region, _ -> DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields));
-        if (batch.addDevices(device).getDevicesCount() == MAX_BATCH_DEVICE_COUNT) {
+    private void addRows(DeviceRows rows) throws IOException {
+        releasingRegions.addAll(rows.releasingRegions);
+        Arrays.setAll(rowCountByChange, change -> rowCountByChange[change] + rows.rowCountByChange[change]);
+        for (var regionRows : rows.rowsByRegion.entrySet()) {
+            rowCountByRegion.merge(regionRows.getKey(), (long) regionRows.getValue().rowCount, Long::sum);
+            for (PackedRecords.Encoder records : regionRows.getValue().changedRecords) {
+                addRecords(regionRows.getKey(), records);
+            }
+        }
+    }
+
+    private void addRecords(String region, PackedRecords.Encoder records) throws IOException {
+        if (getPartialBatch(region).deviceCount() + records.getRecordCount() > MAX_BATCH_DEVICE_COUNT) {
             writeBatch(region);
         }
+        PartialBatch batch = getPartialBatch(region);
+        partialBatches.put(
+                region,
+                new PartialBatch(
+                        batch.content().addPackedDevices(records.toByteString()),
+                        batch.deviceCount() + records.getRecordCount()));
+    }
+
+    private PartialBatch getPartialBatch(String region) {
+        return partialBatches.computeIfAbsent(region, _ -> new PartialBatch(createEmptyBatch(region), 0));
+    }
+
+    private DeviceBatch.Builder createEmptyBatch(String region) {
+        return DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields);
     }
 
     private void writeBatch(String region) throws IOException {
-        DeviceBatch batch = requireNonNull(partialBatches.remove(region)).build();
-        Callable<Integer> write = () -> {
-            byte[] bytes = batch.toByteArray();
-            Channels.newOutputStream(file).write(bytes);
-            return bytes.length;
-        };
-        if (writes.size() == MAX_QUEUED_WRITE_COUNT) {
-            awaitOldestWrite();
-        }
-        writes.add(writer.submit(write));
-    }
-
-    private void awaitOldestWrite() throws IOException {
-        batchSizes.add(Futures.getChecked(writes.removeFirst(), IOException.class));
+        PartialBatch batch = requireNonNull(partialBatches.remove(region));
+        byte[] bytes = batch.content().build().toByteArray();
+        Channels.newOutputStream(file).write(bytes);
+        batchSizes.add(new BatchSize(bytes.length, batch.deviceCount()));
     }
 }

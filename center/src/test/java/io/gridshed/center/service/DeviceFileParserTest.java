@@ -4,17 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.protocol.message.DeviceType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +94,32 @@ class DeviceFileParserTest {
                 .hasMessageStartingWith("devices.csv, " + expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "d7,north,battery,5 # device_id='d7' is also on line 9",
+                "D7,north,battery,5 # device_id='D7' is spelled 'd7' in an earlier row, on line 9",
+                "e1,north,battery,5,ELM # feeder='ELM' is spelled 'Elm' in an earlier row, on line 2",
+                "e1,north,battery,\"5,5\" # rated_kw='5,5' is ambiguous, because earlier rows use '.'",
+                "e1,north,kiln,5 # device_type='kiln'"
+            })
+    void reportsTheFirstDefectOfAFileThatSeveralThreadsCheck(String row, String expectedMessage) {
+        String laterDefects = "\nd8,north,battery,5\ne2,west,battery,5\n";
+
+        assertThatThrownBy(() -> parseRows(createRows(30_000) + row + laterDefects + createRows(30_000)))
+                .hasMessageStartingWith("devices.csv, line 30002: " + expectedMessage);
+    }
+
+    @Test
+    void stagesTheRowsOfALargeFileInOrder() throws IOException {
+        assertThat(Lists.transform(parseRows(createRows(30_000)), DeviceRecord::getDeviceId))
+                .isEqualTo(IntStream.range(0, 30_000)
+                        .mapToObj(number -> "d" + number)
+                        .toList());
+    }
+
     @Test
     void acceptsExtraColumnsThatHoldNoProtection() throws IOException {
         assertThat(parseFile("device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status\n"
@@ -115,21 +148,36 @@ class DeviceFileParserTest {
                 .hasMessageContaining("at most 64 bytes");
     }
 
+    private static String createRows(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(number -> "d" + number + ",north,battery,4.5,Elm\n")
+                .collect(Collectors.joining());
+    }
+
     private static List<DeviceRecord> parseRows(String rows) throws IOException {
         return parseFile(HEADER + rows);
     }
 
     private static List<DeviceRecord> parseFile(String content) throws IOException {
         var input = new ByteArrayInputStream(content.getBytes(UTF_8));
-        try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS)) {
-            var parser = new DeviceFileParser(
+        try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS);
+                var staged = new StagedImport(Files.newByteChannel(
+                        Files.createTempFile("staged-import", null),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE))) {
+            staged.stageRows(
                     reader,
                     List.of("north"),
                     Set.of("summer"),
-                    new CenterState(new ResultVersionChains()).getDirectory());
+                    new CenterState(new ResultVersionChains()).getDirectory(),
+                    Stream.empty());
             List<DeviceRecord> devices = new ArrayList<>();
-            while (reader.nextRow()) {
-                devices.add(parser.parseRow().device());
+            for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
+                batch.get()
+                        .content()
+                        .getPackedDevicesList()
+                        .forEach(packed -> devices.addAll(PackedRecords.decodeRecords(packed)));
             }
             return devices;
         }

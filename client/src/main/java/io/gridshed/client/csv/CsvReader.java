@@ -10,10 +10,12 @@ import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
+import java.io.CharArrayReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,12 +65,22 @@ public final class CsvReader implements Closeable {
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
     private final Set<String> requestedKeys = new HashSet<>();
+    private final Reader lines;
+    private final long precedingLineCount;
+
+    /** By column, the decimal mark of the earlier rows, or 0 if they had none. */
+    private final char[] decimalMarks;
+
     private long lineNumber;
 
-    private CsvReader(BufferedReader lines, String sourceName, List<String> requiredColumns) throws IOException {
+    private CsvReader(Reader lines, String sourceName, CsvHeader header, long precedingLineCount, char[] decimalMarks)
+            throws IOException {
+        this.lines = lines;
         this.sourceName = sourceName;
-        header = CsvHeader.findHeader(lines, sourceName, requiredColumns);
-        lineNumber = header.lineNumber();
+        this.header = header;
+        this.precedingLineCount = precedingLineCount;
+        this.decimalMarks = decimalMarks;
+        lineNumber = precedingLineCount;
         parser = FACTORY.createParser(lines);
         parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(header.separator()));
     }
@@ -87,7 +99,13 @@ public final class CsvReader implements Closeable {
         var lines = new BufferedReader(
                 new InputStreamReader(new BoundedLineStream(input, sourceName), StandardCharsets.UTF_8), 1 << 16);
         try {
-            return new CsvReader(lines, sourceName, requiredColumns);
+            CsvHeader header = CsvHeader.findHeader(lines, sourceName, requiredColumns);
+            return new CsvReader(
+                    lines,
+                    sourceName,
+                    header,
+                    header.lineNumber(),
+                    new char[header.columnKeys().size()]);
         } catch (IOException | RuntimeException e) {
             lines.close();
             throw e;
@@ -170,12 +188,32 @@ public final class CsvReader implements Closeable {
         parser.close();
     }
 
+    /** Takes over the rows of a reader that has read none. */
+    CsvBlockSplitter splitRows(int blockChars) {
+        return new CsvBlockSplitter(lines, sourceName, header, blockChars);
+    }
+
+    /** Returns a reader of {@code block} that continues from {@link #getDecimalMarks}. Any thread may call it. */
+    CsvReader openBlock(CsvBlockSplitter.Block block, String marks) throws IOException {
+        return new CsvReader(
+                new CharArrayReader(block.text(), 0, block.length()),
+                sourceName,
+                header,
+                block.precedingLineCount(),
+                marks.toCharArray());
+    }
+
+    /** Returns the only state that earlier rows leave for later ones. */
+    String getDecimalMarks() {
+        return new String(decimalMarks);
+    }
+
     private boolean readCells() throws IOException {
         cells.clear();
         boolean hasValue = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             if (cells.isEmpty()) {
-                lineNumber = header.lineNumber() + parser.currentTokenLocation().getLineNr();
+                lineNumber = precedingLineCount + parser.currentTokenLocation().getLineNr();
             }
             String cell = PADDING.trimFrom(parser.getText());
             hasValue |= !cell.isEmpty();
@@ -206,7 +244,6 @@ public final class CsvReader implements Closeable {
         private final Map<String, Instant> instantCache = new HashMap<>();
         private final Map<String, List<Instant>> occurrenceCache = new HashMap<>();
         private final Map<String, Double> numberCache = new HashMap<>();
-        private char decimalMark;
 
         private Column(String name, int index) {
             this.name = name;
@@ -255,6 +292,7 @@ public final class CsvReader implements Closeable {
             if (!DECIMAL.matcher(text).matches()) {
                 throw createError("is not a number; write it without a unit or thousands separator");
             }
+            char decimalMark = decimalMarks[index];
             char mark = text.indexOf(',') >= 0 ? ',' : text.indexOf('.') >= 0 ? '.' : decimalMark;
             if (decimalMark != 0 && mark != decimalMark) {
                 throw createError(
@@ -266,7 +304,7 @@ public final class CsvReader implements Closeable {
                     && POSSIBLY_GROUPED.matcher(text).matches()) {
                 throw createError("is ambiguous; write it with a decimal point and no thousands separator");
             }
-            decimalMark = mark;
+            decimalMarks[index] = mark;
             double value = Double.parseDouble(text.replace(',', '.'));
             if (!Double.isFinite(value)) {
                 throw createError("is out of range");
@@ -284,7 +322,7 @@ public final class CsvReader implements Closeable {
             if (integer != null) {
                 return integer.doubleValue();
             }
-            if (decimalMark == 0
+            if (decimalMarks[index] == 0
                     && header.separator() != ','
                     && POSSIBLY_GROUPED.matcher(text).matches()) {
                 throw createError(

@@ -1,6 +1,5 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.PackedRecords;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,6 +12,7 @@ import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;

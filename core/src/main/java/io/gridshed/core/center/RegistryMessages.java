@@ -1,9 +1,9 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.device.PackedRecords;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;

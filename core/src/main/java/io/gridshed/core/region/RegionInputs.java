@@ -1,10 +1,10 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.PackedRecords;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
 import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -142,7 +142,8 @@ public final class RegionInputs {
         checkRange("center_sequence", change.getCenterSequence(), 1, Long.MAX_VALUE);
         switch (change.getChangeCase()) {
             case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
-            case ENROLL_DEVICES, ENROLL_PACKED_DEVICES -> listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
+            case ENROLL_DEVICES, ENROLL_PACKED_DEVICES ->
+                listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case RESTORE_ADOPTIONS ->
                 change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);

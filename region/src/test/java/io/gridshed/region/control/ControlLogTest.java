@@ -63,7 +63,8 @@ class ControlLogTest {
         advanceTime(Duration.ofSeconds(1));
         assertThat(state.getRegistry().getDeviceCount()).isEqualTo(3);
 
-        assertThat(control.applyRegistryChange(createEnrollment(7, 4)).join().getAddedCount()).isEqualTo(1);
+        assertThat(control.applyRegistryChange(createEnrollment(7, 4)).join().getAddedCount())
+                .isEqualTo(1);
 
         assertThat(overtaking).isCompletedWithValueMatching(result -> result.getAddedCount() == 1);
     }

@@ -1,0 +1,74 @@
+package io.gridshed.center.service;
+
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.IntColumn;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Restriction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Refuses a device file that names a device twice, or has a second spelling of an identifier. */
+final class DeviceIdentifierCheck {
+    private static final int MAX_LABEL_COUNT = 1_000_000;
+
+    private final CsvReader reader;
+    private final DeviceDirectory directory;
+    private final IntColumn lineNumberByDirectoryIndex = new IntColumn();
+    private final SpellingCheck deviceIds;
+    private final SpellingCheck homeIds;
+    private final SpellingCheck substations;
+    private final SpellingCheck feeders;
+    private final SpellingCheck programs;
+
+    DeviceIdentifierCheck(CsvReader reader, DeviceDirectory directory) {
+        this.reader = reader;
+        this.directory = directory;
+        deviceIds = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
+        homeIds = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId);
+        substations = new SpellingCheck(reader, "substation", DeviceRecord::getSubstation);
+        feeders = new SpellingCheck(reader, "feeder", DeviceRecord::getFeeder);
+        programs = new SpellingCheck(reader, "program", DeviceRecord::getProgram);
+    }
+
+    /** Compares {@code rows} with each other and with all earlier rows, and throws the defect with the lowest line number. */
+    void checkRows(DeviceRows rows) {
+        Optional<RowDefect> defect = Stream.of(
+                        findRepeatedEnrolledDevice(rows),
+                        deviceIds.addIds(rows.newDeviceIds, /* isUnique= */ true, Integer.MAX_VALUE),
+                        homeIds.addIds(rows.newHomeIds, /* isUnique= */ false, Integer.MAX_VALUE),
+                        substations.addIds(rows.newSubstations, /* isUnique= */ false, MAX_LABEL_COUNT),
+                        feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT),
+                        programs.addIds(rows.newPrograms, /* isUnique= */ false, MAX_LABEL_COUNT))
+                .flatMap(Optional::stream)
+                .min(Comparator.comparingInt(RowDefect::lineNumber));
+        if (defect.isPresent()) {
+            throw reader.createError(defect.get().lineNumber(), defect.get().message());
+        }
+    }
+
+    /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
+    void checkRegistry(Stream<Restriction> restrictions) {
+        restrictions.forEach(restriction -> {
+            restriction.getHomeIdsList().forEach(homeIds::checkExemptId);
+            restriction.getDeviceIdsList().forEach(deviceIds::checkExemptId);
+        });
+        SpellingCheck.checkDirectory(directory, List.of(deviceIds, homeIds, substations, feeders));
+    }
+
+    private Optional<RowDefect> findRepeatedEnrolledDevice(DeviceRows rows) {
+        for (int position = 0; position < rows.directoryIndexes.size(); position++) {
+            int index = rows.directoryIndexes.getInt(position);
+            int lineNumber = rows.directoryIndexLineNumbers.getInt(position);
+            int earlierLineNumber = lineNumberByDirectoryIndex.getValue(index);
+            if (earlierLineNumber != 0) {
+                return Optional.of(new RowDefect(
+                        lineNumber, deviceIds.describeRepetition(directory.getDeviceId(index), earlierLineNumber)));
+            }
+            lineNumberByDirectoryIndex.setValue(index, lineNumber);
+        }
+        return Optional.empty();
+    }
+}
