@@ -3,7 +3,8 @@
 
 Usage, on Linux in a checkout: benchmarks/overload.py OUTPUT_DIRECTORY [RETURNS_PER_S]
 
-RETURNS_PER_S is the cell's capacity. For each multiple of it, the links of devices return for
+RETURNS_PER_S is the cell's capacity: half of the syncs that it serves, since a returning device
+syncs with two nodes. For each multiple of it, the links of devices return for
 10 s. Prints the returns that reached the current state in each second, and the time after the
 overload in which 99% of the remaining ones did.
 """
@@ -37,12 +38,18 @@ def create_scenario(device_count: int) -> dict:
         for index in range(factor)
     ]
     link = {"fraction": 1, "loss": 0.05, "delay_ms": {"median": 40, "p99": 400}}
+    thermostat = {"fraction": 1, "load_kw_mean": 1.6, "shed_kw_mean": 0.32}
     return {
         "name": "overload",
         "duration_s": START_S + len(DEMAND_FACTORS) * PHASE_S,
         "device_count": device_count,
+        "feeder_count": 100,
         "cluster": {"center_nodes": 1, "settings": {"gateway": {"shard_count": 1}}},
-        "fleet": {"region_fractions": {"north": 1}, "load_model": "statistical"},
+        "fleet": {
+            "region_fractions": {"north": 1},
+            "load_model": "statistical",
+            "device_types": {"thermostat": thermostat},
+        },
         "telemetry": {"history_h": 0},
         "network": {"device_links": [link]},
         "timeline": timeline,
@@ -117,7 +124,7 @@ def main() -> None:
     if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
     output_directory = Path(sys.argv[1]).resolve()
-    returns_per_s = int(sys.argv[2]) if len(sys.argv) == 3 else 15_000
+    returns_per_s = int(sys.argv[2]) if len(sys.argv) == 3 else 8000
     output_directory.mkdir(parents=True)
     run_scenario(output_directory, returns_per_s * OVERLOAD_S)
     print_goodput(output_directory / "run", returns_per_s)
