@@ -107,9 +107,13 @@ public final class ExemptionImporter {
         }
 
         void classifyRows(List<ExemptionFileParser.Row> rows, DeviceDirectory directory) {
+            Set<Restriction> contents = rows.stream()
+                    .map(row -> getContent(createRestriction("", row.request())))
+                    .collect(Collectors.toSet());
             Map<Restriction, String> idsByContent = new HashMap<>();
             ExemptionService.streamRecordsInForce(replica)
                     .map(RestrictionRecord::getRestriction)
+                    .filter(restriction -> contents.contains(getContent(restriction)))
                     .forEach(restriction -> idsByContent.put(getContent(restriction), restriction.getRestrictionId()));
             Set<String> unenrolledHomeIds = rows.stream()
                     .flatMap(row -> row.request().homeIds().stream())
