@@ -51,6 +51,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     /** A read of a small event mostly waits for the other nodes. */
     private final ScanLimit eventReads = new ScanLimit("event reads", 4, 256);
 
+    private final SharedReads<GetEventStatusRequest, RegionEventStatus> eventStatuses =
+            new SharedReads<>(request -> eventReads.runScan(() -> readEventStatus(request)));
+
     public RegionControlRpcService(
             ControlLog control, StatusReader statusReader, CapacityQuoter quoter, RandomGenerator random) {
         this.control = control;
@@ -114,14 +117,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void getEventStatus(GetEventStatusRequest request, StreamObserver<RegionEventStatus> observer) {
         sendResponse(observer, () -> {
             awaitCurrentState();
-            // Read before the event, which can then only be newer.
-            long appliedIndex = state.getAppliedIndex();
-            return eventReads
-                    .runScan(() ->
-                            statusReader.getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber()))
-                    .toBuilder()
-                    .setAppliedIndex(appliedIndex)
-                    .build();
+            return eventStatuses.readValue(request);
         });
     }
 
@@ -176,6 +172,14 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
         if (!control.isClockValid()) {
             throw createError(Status.UNAVAILABLE, "This node's region time does not yet agree with its cell");
         }
+    }
+
+    private RegionEventStatus readEventStatus(GetEventStatusRequest request) {
+        // Read before the event, which can then only be newer.
+        long appliedIndex = state.getAppliedIndex();
+        return statusReader.getEventStatus(getEvent(request.getEventId()), request.getAfterRoundNumber()).toBuilder()
+                .setAppliedIndex(appliedIndex)
+                .build();
     }
 
     private RegionEvent getEvent(String eventId) {
