@@ -15,10 +15,12 @@ import io.gridshed.protocol.message.ReadingChunk;
  *     below a region's {@code presence_timeout}, so that a device whose primary has failed stays present.
  * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
  *     datagrams, and a device notices a failed primary that many intervals later. An idle standby is checked less often.
+ * @param carriesReadings whether CoAP syncs carry the readings. Otherwise each reading takes two more datagrams, and is
+ *     acknowledged as soon as it is committed.
  */
 public record AgentSettings(
-        int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount) {
-    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 55_000, 3);
+        int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount, boolean carriesReadings) {
+    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 55_000, 3, true);
 
     public AgentSettings {
         checkRange("readingIntervalSeconds", readingIntervalSeconds, 1, ReadingChunk.MAX_INTERVAL_SECONDS);
@@ -30,19 +32,23 @@ public record AgentSettings(
     }
 
     public AgentSettings withReadingIntervalSeconds(int seconds) {
-        return new AgentSettings(seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount);
+        return new AgentSettings(seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
     }
 
     public AgentSettings withSessionCount(int count) {
-        return new AgentSettings(readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis, heartbeatCount);
+        return new AgentSettings(readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
     }
 
     /** Equal values give a fixed keepalive interval. */
     public AgentSettings withKeepaliveMillis(int initialMillis, int maxMillis) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, initialMillis, maxMillis, heartbeatCount);
+        return new AgentSettings(readingIntervalSeconds, sessionCount, initialMillis, maxMillis, heartbeatCount, carriesReadings);
+    }
+
+    public AgentSettings withCarriesReadings(boolean isEnabled) {
+        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, isEnabled);
     }
 
     public AgentSettings withHeartbeatCount(int count) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, count);
+        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, count, carriesReadings);
     }
 }

@@ -41,7 +41,8 @@ final class ReadingUploader {
         this.buffer = buffer;
         keepaliveMillis = settings.keepaliveMillis();
         // With several new readings per sync, each reply would start an upload anyway.
-        maxCarriedCount = settings.readingIntervalSeconds() * 1000 < keepaliveMillis ? 0 : MAX_CARRIED_COUNT;
+        boolean hasSparseReadings = settings.readingIntervalSeconds() * 1000 >= keepaliveMillis;
+        maxCarriedCount = settings.carriesReadings() && hasSparseReadings ? MAX_CARRIED_COUNT : 0;
     }
 
     long getNextDeadlineMillis(Transport transport) {
