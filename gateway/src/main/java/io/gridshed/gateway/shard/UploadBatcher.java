@@ -145,7 +145,7 @@ final class UploadBatcher {
         }
         int finishedCount = 0;
         for (; finishedCount < Worker.BATCH_SIZE && !submittedUploads.isEmpty(); finishedCount++) {
-            CompletableFuture<Void> commit = Objects.requireNonNull(submittedUploads.getFirst().commit);
+            CompletableFuture<Void> commit = getOldestCommit();
             if (!commit.isDone()) {
                 break;
             }
@@ -181,6 +181,10 @@ final class UploadBatcher {
         return (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
                 && countReadingsBeforeRelease(deviceIndex, chunk) > 0;
+    }
+
+    private CompletableFuture<Void> getOldestCommit() {
+        return Objects.requireNonNull(submittedUploads.getFirst().commit);
     }
 
     private void submitOpenBatch() {

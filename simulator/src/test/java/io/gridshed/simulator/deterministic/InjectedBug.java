@@ -43,7 +43,7 @@ public enum InjectedBug {
                     code -> BuggyMethods.emitCall(code.aload(0), "createTokenForAnyState")
                             .areturn())),
     ACKNOWLEDGEMENT_BEFORE_COMMIT(
-            Promise.P7, Patch.replaceBody("gateway.shard.UploadBatcher$SubmittedBatch", "commit", "completeAtOnce")),
+            Promise.P7, Patch.replaceBody("gateway.shard.UploadBatcher", "getOldestCommit", "completeAtOnce")),
     NO_DEDUPLICATION_OF_READINGS(
             Promise.P7,
             new Patch(

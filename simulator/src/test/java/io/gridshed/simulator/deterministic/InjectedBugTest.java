@@ -14,6 +14,10 @@ class InjectedBugTest {
     @ParameterizedTest
     @EnumSource
     void checkerCatchesBugInSeedThatPassesWithoutIt(InjectedBug bug) throws ReflectiveOperationException {
+        for (InjectedBug.Patch patch : bug.patches) {
+            // Without this, the patch of a renamed class would never be applied.
+            LOADER.loadClass("io.gridshed." + patch.className());
+        }
         InjectedBug.setActiveBug(bug);
         long seed = findFailingSeed(bug);
         System.out.printf("bug=%s first_seed=%d%n", bug, seed);
