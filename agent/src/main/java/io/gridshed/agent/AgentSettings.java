@@ -19,7 +19,12 @@ import io.gridshed.protocol.message.ReadingChunk;
  *     acknowledged as soon as it is committed.
  */
 public record AgentSettings(
-        int readingIntervalSeconds, int sessionCount, int keepaliveMillis, int maxKeepaliveMillis, int heartbeatCount, boolean carriesReadings) {
+        int readingIntervalSeconds,
+        int sessionCount,
+        int keepaliveMillis,
+        int maxKeepaliveMillis,
+        int heartbeatCount,
+        boolean carriesReadings) {
     public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 55_000, 3, true);
 
     public AgentSettings {
@@ -32,23 +37,28 @@ public record AgentSettings(
     }
 
     public AgentSettings withReadingIntervalSeconds(int seconds) {
-        return new AgentSettings(seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
+        return new AgentSettings(
+                seconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
     }
 
     public AgentSettings withSessionCount(int count) {
-        return new AgentSettings(readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
+        return new AgentSettings(
+                readingIntervalSeconds, count, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, carriesReadings);
     }
 
     /** Equal values give a fixed keepalive interval. */
     public AgentSettings withKeepaliveMillis(int initialMillis, int maxMillis) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, initialMillis, maxMillis, heartbeatCount, carriesReadings);
+        return new AgentSettings(
+                readingIntervalSeconds, sessionCount, initialMillis, maxMillis, heartbeatCount, carriesReadings);
     }
 
     public AgentSettings withCarriesReadings(boolean isEnabled) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, isEnabled);
+        return new AgentSettings(
+                readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, heartbeatCount, isEnabled);
     }
 
     public AgentSettings withHeartbeatCount(int count) {
-        return new AgentSettings(readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, count, carriesReadings);
+        return new AgentSettings(
+                readingIntervalSeconds, sessionCount, keepaliveMillis, maxKeepaliveMillis, count, carriesReadings);
     }
 }

@@ -145,7 +145,7 @@ public final class Simulation {
         SeededRandom random = context.random();
         // Each seed covers both ways of sending readings.
         AgentSettings settings = AgentSettings.DEFAULTS
-.withCarriesReadings(region.equals(SimulatedCluster.REGIONS.getFirst()))
+                .withCarriesReadings(region.equals(SimulatedCluster.REGIONS.getFirst()))
                 .withReadingIntervalSeconds(SimulationParameters.READING_INTERVAL_SECONDS)
                 .withKeepaliveMillis(25_000, context.parameters().probesRouters() ? 50_000 : 25_000);
         var runtime = new AgentRuntime(settings, random);
