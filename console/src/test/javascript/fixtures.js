@@ -50,6 +50,7 @@ export function createRegion(region, overrides) {
     curtailed_count: 100,
     opted_out_count: 0,
     unconfirmed_release_count: 0,
+    unobserved_count: 0,
     rounds: createRounds(1, 12),
     ...overrides,
   };
